@@ -22,6 +22,9 @@ So its entry stays, under a loan that is never marked. That gives no right of it
 the upgrade. A tier that shares its folder with an older one that still runs can't take that step, and keeps them. Each origin
 writes one empty mark for each of its stubs, in the background.
 
+**What it broke.** A stub could not be copied until its object had been borrowed. So an upgrade during an outage of the bucket
+stopped repair, as an independent tester (a model) showed. Such a stub is now copied as a stranger, which its new holder borrows for itself.
+
 **A lead beside it.** One failed read of the record of the path counted as a move, and made the origin borrow everything. It now takes
 four failures over 1.2 seconds. That has no test.
 

@@ -78,6 +78,8 @@ struct FileUse {
   bool stubbed = false;
   std::optional<Stub> stub;  // Absent unless others may copy it.
   std::vector<Former> formers;
+  // In place of `stub`, while its object has yet to be borrowed. A copy of it is a stranger too.
+  std::optional<Stub> stranger;
 };
 
 // What the tier has to do with one file.

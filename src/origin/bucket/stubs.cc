@@ -56,8 +56,8 @@ std::shared_ptr<std::atomic<Stubs::Examined>> Stubs::ExaminedFlag(const TableFil
 
 // The caller has engaged the file, and did so before it learnt of the object.
 Status Stubs::Put(const TableFile& file, const Stub& stub, std::string_view footer,
-                  Examined examined) {
-  LACUNA_TRY(log_.Add({file, stub.object}));
+                  Examined examined, Right right) {
+  if (right == Right::kOwn) LACUNA_TRY(log_.Add({file, stub.object}));
   if (examined == Examined::kNo) {
     const MutexLock lock(mutex_);
     examined_.erase(file);
@@ -186,7 +186,9 @@ Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFil
   // An earlier release does not know the question, and has only whole files.
   if (!uses) return peers_.switched() ? Copied::kNo : Copied::kNoForItIsWhole;
   if (uses->front().whole || !uses->front().stubbed) return Copied::kNoForItIsWhole;
-  const std::optional<Stub>& theirs = uses->front().stub;
+  const Right right = uses->front().stub ? Right::kOwn : Right::kStranger;
+  const std::optional<Stub>& theirs =
+      right == Right::kOwn ? uses->front().stub : uses->front().stranger;
   if (!theirs || !engaged) return Copied::kNo;
 
   const auto call = [&](net::Call what) {
@@ -207,7 +209,7 @@ Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFil
   const Result<std::string> footer = net::Decompress(items->front().compressed);
   if (!footer || Sha256(*footer) != file.id) return Copied::kNo;
   LACUNA_TRY(store_.CheckRoom(footer->size()));
-  LACUNA_TRY(Put(file, *theirs, *footer, Examined::kNo));
+  LACUNA_TRY(Put(file, *theirs, *footer, Examined::kNo, right));
   return Copied::kYes;
 }
 
@@ -403,9 +405,9 @@ Result<FileUse> Stubs::UseOf(const TableFile& file) {
   const Result<Stub> stub = use.stubbed ? store_.ReadStub(file.table, file.id) : Error();
   LACUNA_ASSIGN(use.formers, log_.Review(file, stub ? std::optional(stub->object) : std::nullopt));
   if (!use.stub) return use;
-  // Whoever copied a stranger would take its object for this tier's own.
+  // Whoever copied it as `stub` would take its object for this tier's own.
   LACUNA_ASSIGN(const bool is_own, log_.Has({file, use.stub->object}));
-  if (!is_own) use.stub.reset();
+  if (!is_own) std::swap(use.stub, use.stranger);
   return use;
 }
 

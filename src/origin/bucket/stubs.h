@@ -76,8 +76,9 @@ class Stubs {
   // While the result lives, the file counts as FileUse::busy.
   Result<std::shared_ptr<void>> Engage(const TableFile& file);
   enum class Examined : uint8_t { kNo, kYes };
+  enum class Right : uint8_t { kOwn, kStranger };  // See ObjectLog.
   Status Put(const TableFile& file, const Stub& stub, std::string_view footer,
-             Examined examined = Examined::kYes);
+             Examined examined = Examined::kYes, Right right = Right::kOwn);
   // Of the stub that the file has now. A later one has another.
   std::shared_ptr<std::atomic<Examined>> ExaminedFlag(const TableFile& file);
   Result<Stub> Write(const TableFile& file, const File& whole, const format::Footer& footer);

@@ -22,7 +22,7 @@ struct FileUsesReply {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObjectName, url, loan)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stub, object, size, tag, checked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileUse::Former, object, idle_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileUse, whole, busy, stubbed, stub, formers)
+LACUNA_GROWN_JSON(FileUse, (whole, busy, stubbed, stub, formers), stranger)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileUsesRequest, table, files, lasting)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileUsesReply, uses)
 

@@ -107,6 +107,7 @@ struct HoldRequest {
   bool afresh = false;          // And that must be after this request came.
   std::string lease_for_stage;  // If not empty, the blobs are first leased for this stage.
   bool lists_untold = false;    // Otherwise a stub that can't be examined fails the request.
+  bool keeps_room = false;      // A crowded origin fetches only the files of which it is an owner.
 };
 
 // The JSON and then each page, as byte strings.
@@ -172,7 +173,7 @@ void to_json(nlohmann::json& out, const Verdict& verdict);
 void from_json(const nlohmann::json& in, Verdict& verdict);
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WitnessReply, instance)
 LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, examines, afresh,
-                  lease_for_stage, lists_untold)
+                  lease_for_stage, lists_untold, keeps_room)
 LACUNA_GROWN_JSON(HoldReply, (instance, present), untold, bad)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)

@@ -306,10 +306,9 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
     liveness.short_since.reset();
   }
   if (asked - liveness.short_since.value_or(asked) > kShortageOfTrouble) liveness.stocked = false;
-  if (liveness.stocked || !backlog.counted || backlog.owes || status->surplus_copies > 0 ||
-      !status->catalog_ok || status->membership != revision_) {
-    return;
-  }
+  if (!backlog.counted || !status->catalog_ok || status->membership != revision_) return;
+  liveness.has_surplus = status->surplus_copies > 0;
+  if (liveness.stocked || backlog.owes) return;
   liveness.stocked = true;
   lock.unlock();
   spdlog::info("origin {} has its share of the copies", address);
@@ -505,6 +504,16 @@ bool Peers::IsStocked(const std::string& address) const {
   const MutexLock lock(mutex_);
   const auto found = liveness_.find(address);
   return found != liveness_.end() && found->second.stocked;
+}
+
+bool Peers::MayHideCopies() const {
+  const MutexLock lock(mutex_);
+  for (const std::string& address : MembersLocked()) {
+    const auto found = liveness_.find(address);
+    if (found == liveness_.end() || !found->second.down_since) continue;
+    if (!found->second.stocked || found->second.has_surplus) return true;
+  }
+  return false;
 }
 
 std::vector<std::string> Peers::Late() const {

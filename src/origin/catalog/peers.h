@@ -150,9 +150,11 @@ class Peers {
   bool MostAreUp() const;  // As many as make a majority of the voters.
   bool AllAreUp() const;
   // An origin is *stocked* once it has said, under the present placement, that it holds all the
-  // copies of which it is an owner and no others. It stays so while it is down, but not once it
-  // has lacked copies for long.
+  // copies of which it is an owner. It stays so while it is down, but not once it has lacked copies
+  // for long.
   bool IsStocked(const std::string& address) const;
+  // Whether some member that is down may have copies beyond those that it is stocked with.
+  bool MayHideCopies() const;
   // The members that keep answering pings late.
   std::vector<std::string> Late() const;
   // Whether most others say that of this one.
@@ -209,6 +211,7 @@ class Peers {
     bool finds_us_late = false;
     bool offers = false;
     bool stocked = false;
+    bool has_surplus = true;
     bool clock_stepped = false;  // Since the last PingIfAlarmed().
     Duration quickest_ping = Duration::max();
     Duration last_ping{};

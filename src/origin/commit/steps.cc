@@ -66,9 +66,6 @@ Status CheckAllCanRead(const format::Root& root, const Peers& peers) {
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
                       const Digest& root, const TierShape& counted_for, const std::string& stage) {
   if (!peers.shape().Outgrows(counted_for)) return {};
-  const auto may_hide_copies = [&](const net::Member& member) {
-    return !peers.IsUp(member.address) && !peers.IsStocked(member.address);
-  };
   const Graph::Closure needed = graph.Reach(table, {root});
   const std::vector<BlobId> blobs(needed.blobs.begin(), needed.blobs.end());
   for (const std::span<const BlobId> batch : Batches(blobs, net::kBatchItemsMax)) {
@@ -78,7 +75,7 @@ Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::str
     if (copied) continue;
     if (copied.error().code != Code::kMissing) return copied.error();
     // What is lost already must not stop the commit that mends it.
-    if (std::ranges::none_of(peers.membership().members, may_hide_copies)) continue;
+    if (!peers.MayHideCopies()) continue;
     return Fail(Code::kUnavailable, Reason::kTooFewOrigins,
                 "table {} has yet to be copied from an origin that is down, so nothing was "
                 "changed; start that, or `lacuna cluster forget` it",

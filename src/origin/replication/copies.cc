@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "origin/bucket/stubs.h"
 #include "origin/catalog/messages.h"
+#include "origin/replication/duty.h"
 
 namespace lacuna::origin {
 
@@ -34,6 +35,7 @@ class Copies::Tally {
   }
 
   void ExamineStubs() { examines_ = true; }
+  void KeepRoom() { keeps_room_ = true; }
   void LeaseFor(const std::string& stage) { lease_for_stage_ = stage; }
 
   // Asks members that are fit, and then others in place of those that lack a blob, until each blob
@@ -168,7 +170,8 @@ class Copies::Tally {
     HoldRequest request{.table = table_,
                         .fetch_for_stage = fetch_for_stage,
                         .examines = examines_,
-                        .lease_for_stage = lease_for_stage_};
+                        .lease_for_stage = lease_for_stage_,
+                        .keeps_room = keeps_room_};
     for (const Entry* entry : entries) {
       request.blobs.push_back(entry->blob);
       if (entry->page == nullptr) continue;
@@ -233,6 +236,7 @@ class Copies::Tally {
   std::set<size_t> answered_;
   std::string stage_;  // Of the pages that are carried.
   bool examines_ = false;
+  bool keeps_room_ = false;
   std::string lease_for_stage_;
   std::optional<Error> failure_;
 };
@@ -247,6 +251,7 @@ Status Copies::Ensure(const std::string& table, const std::vector<BlobId>& blobs
     if (files == Files::kAny) tally.ExamineStubs();
     tally.Count(&Peers::IsWell);
     if (silent == SilentOwners::kCountIfStocked) {
+      tally.KeepRoom();
       tally.CountSilentOwners();
       tally.Count(&Peers::IsUp);  // To ask a slow origin is quicker than to replace its share.
     }
@@ -327,6 +332,39 @@ Result<net::CensusReply> Copies::Census(const std::string& table, const std::vec
   return reply;
 }
 
+bool Copies::IsCrowded() const {
+  const Result<uint64_t> free_bytes = store_.FreeBytes();
+  if (!free_bytes) return false;
+  const uint64_t stored_bytes = store_.usage().bytes;
+  const uint64_t capacity_bytes = peers_.labels().capacity_bytes;
+  const uint64_t room =
+      std::min(stored_bytes + *free_bytes, capacity_bytes > 0 ? capacity_bytes : UINT64_MAX);
+  return stored_bytes > room - (room / 100 * kRoomKeptPercent);
+}
+
+Status Copies::Fetch(const HoldRequest& request, const std::vector<BlobId>& absent) {
+  const auto placement = peers_.placement();
+  std::vector<BlobId> due;
+  std::vector<BlobId> of_others;
+  for (const BlobId& blob : absent) {
+    const bool covers = request.keeps_room && blob.kind == BlobKind::kFile &&
+                        DutyOf(peers_.self(), *placement, blob, {}) != Duty::kOwner;
+    (covers ? of_others : due).push_back(blob);
+  }
+  LACUNA_TRY(fetcher_.Pull(request.table, due, nullptr));
+  for (const BlobId& blob : of_others) {
+    if (IsCrowded()) {
+      return Fail(Code::kNoSpace, Reason::kDiskFull,
+                  "the older files of table {} need copies in place of an origin that is down or "
+                  "full, and the others keep their last {}% of room for publishes, so nothing was "
+                  "changed; bring that origin back, add origins, or run `lacuna expire`",
+                  request.table, kRoomKeptPercent);
+    }
+    LACUNA_TRY(fetcher_.Pull(request.table, {&blob, 1}, nullptr));
+  }
+  return {};
+}
+
 Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   LACUNA_TRY(format::CheckTableName(request.table));
   if (!request.pages.empty()) {
@@ -355,7 +393,7 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   }
   if (!request.fetch_for_stage.empty() && !absent.empty()) {
     LACUNA_TRY(leases_.Add(request.table, request.fetch_for_stage, absent));
-    LACUNA_TRY(fetcher_.Pull(request.table, absent, nullptr));
+    LACUNA_TRY(Fetch(request, absent));
     LACUNA_ASSIGN(present, hold());
   }
   HoldReply reply{peers_.instance(), std::move(present)};

@@ -26,8 +26,12 @@ class Copies {
   // A stub that no version needs may have come back with an old disk after its object was deleted.
   enum class Files : uint8_t { kAny, kOfAnUnexpiredVersion };
   // Whether an owner that does not answer is taken to have its copies. Its word
-  // (Peers::IsStocked) says nothing of blobs that a commit has yet to add.
+  // (Peers::IsStocked) says nothing of blobs that a commit has yet to add. With the second, the
+  // blobs may be a whole table's, so stand-ins also keep their room as they do in repair.
   enum class SilentOwners : uint8_t { kAreReplaced, kCountIfStocked };
+
+  // Of the room that an origin has for copies, it leaves this much when it covers for others.
+  static constexpr uint64_t kRoomKeptPercent = 10;
 
   Copies(BlobStore& store, Leases& leases, Peers& peers, Fetcher& fetcher)
       : store_(store), leases_(leases), peers_(peers), fetcher_(fetcher) {}
@@ -56,11 +60,16 @@ class Copies {
   Result<net::CensusReply> Census(const std::string& table, const std::vector<BlobId>& blobs,
                                   bool afresh = false);
 
+  // Whether no more than that room is left.
+  bool IsCrowded() const;
+
   // This origin's part in those.
   Result<HoldReply> Hold(const HoldRequest& request);
 
  private:
   class Tally;
+
+  Status Fetch(const HoldRequest& request, const std::vector<BlobId>& absent);
 
   BlobStore& store_;
   Leases& leases_;

@@ -34,9 +34,6 @@ constexpr Duration kRecountIntervalPerBlob = std::chrono::milliseconds(10);
 constexpr Duration kRecountIntervalPerTable = std::chrono::milliseconds(200);
 constexpr Duration kRecountSlice = std::chrono::milliseconds(100);
 
-// Of the room that an origin has for copies, it leaves this much when it covers for others.
-constexpr uint64_t kRoomKeptPercent = 10;
-
 std::string WhySlow(Core& core) {
   if (core.peers().HasSlowDisk()) {
     return "its disk takes far longer to sync than those of the other origins; check the disk";
@@ -68,7 +65,6 @@ Steward::Steward(Core& core, Scrubber& scrubber, const Options& options, std::st
     : core_(core),
       scrubber_(scrubber),
       catalog_labels_(CatalogLabels(options)),
-      capacity_bytes_(options.labels.capacity_bytes),
       repair_after_(options.repair_after),
       recount_interval_max_(std::min(options.staging_grace, options.scrub_interval)),
       stop_(std::move(stop)),
@@ -246,15 +242,6 @@ void Steward::Recount() {
   }
 }
 
-bool Steward::IsCrowded() const {
-  const Result<uint64_t> free_bytes = core_.store().FreeBytes();
-  if (!free_bytes) return false;
-  const uint64_t stored_bytes = core_.store().usage().bytes;
-  const uint64_t room =
-      std::min(stored_bytes + *free_bytes, capacity_bytes_ > 0 ? capacity_bytes_ : UINT64_MAX);
-  return stored_bytes > room - (room / 100 * kRoomKeptPercent);
-}
-
 Status Steward::FetchMissing() {
   const Deadline deadline = After(kFetchSlice);
   // Another loss changes what is most urgent.
@@ -284,11 +271,11 @@ Status Steward::FetchSome() {
   std::vector<BlobId> fetched;
   Status stored;
   for (const std::span<const BlobId> batch : Batches(blobs, is_file ? 1 : blobs.size())) {
-    if (is_file && next.duty != Duty::kOwner && next.copies > 1 && IsCrowded()) {
+    if (is_file && next.duty != Duty::kOwner && next.copies > 1 && core_.copies().IsCrowded()) {
       failure_ = std::format(
           "it keeps its last {}% of room for publishes, and so can't replace others' copies; bring "
           "those origins back, add origins, or run `lacuna expire`",
-          kRoomKeptPercent);
+          Copies::kRoomKeptPercent);
       chores_.PutOff(next.table, batch.front());
       continue;
     }
@@ -341,7 +328,7 @@ std::string Steward::Problem() const { return failure_.empty() ? survey_.problem
 void Steward::CheckDisk() {
   const Result<uint64_t> free_bytes = core_.store().FreeBytes();
   const Status room = core_.store().CheckRoom(0);
-  const bool crowded = IsCrowded();
+  const bool crowded = core_.copies().IsCrowded();
   const MutexLock lock(mutex_);
   disk_free_bytes_ = free_bytes ? *free_bytes : 0;
   disk_ = room;

@@ -112,12 +112,10 @@ class Steward {
   void PublishSurvey(const Moment& moment);
   void PublishOutcome();
   // Whether so little room is left that it is kept for publishes and for last copies.
-  bool IsCrowded() const;
 
   Core& core_;
   const Scrubber& scrubber_;
   const std::map<std::string, net::Labels> catalog_labels_;  // By address.
-  const uint64_t capacity_bytes_;                            // Or 0, if it is not known.
   const Duration repair_after_;
   const Duration recount_interval_max_;
   const std::stop_token stop_;

@@ -9,9 +9,9 @@ import pytest
 from harness.program import wait_until
 from harness.tier import blob_paths
 from support.buckets import bucket as bucket
-from support.buckets import copies, swap_keeper, wait_until_cold
+from support.buckets import copies, problems, swap_keeper, wait_until_cold
 from support.buckets import s3_server as s3_server
-from support.tiers import add_origin, free_addresses, wait_for_head
+from support.tiers import add_origin, free_addresses, start_all, wait_for_head
 
 
 def wait_for_loans(bucket, origin):
@@ -90,6 +90,25 @@ def test_an_upgraded_tier_deletes_its_older_objects_once_it_takes_over(bucket, m
     ticks.assert_reads_whole()
     cluster.run("drop", "ticks", "--grace=0")
     wait_until(lambda: not bucket.urls(), "the deletion")
+
+
+def test_stubs_are_repaired_before_their_objects_can_be_borrowed(bucket, make_tier):
+    cluster, ticks = make_tier(3, **bucket.settings())
+    head = ticks.append(files=4)
+    wait_until_cold(cluster)
+    bucket.gate.down = True
+    for origin in cluster.origins:
+        origin.kill()
+        swap_keeper(origin)
+    start_all(cluster.origins)
+    wait_for_head(cluster, head)
+    cluster.origin.destroy()
+    cluster.origin.start()
+    wait_until(lambda: len(blob_paths(cluster.origin, "*.stub")) == 4, "the repair")
+    bucket.gate.heal()
+    wait_until(lambda: not problems(cluster), "the outage to end")
+    ticks.assert_reads_whole()
+    assert_a_drop_deletes_nothing(bucket, cluster, ticks)
 
 
 def test_an_object_that_awaited_its_deletion_goes_only_with_a_take_over(bucket, make_tier):

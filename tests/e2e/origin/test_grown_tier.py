@@ -156,6 +156,30 @@ def test_an_old_head_with_a_lost_file_takes_commits_while_an_origin_is_down(
     assert cluster.publish("t", *[change] * (change != "append"), what).startswith("t@3-")
 
 
+def test_an_old_head_leaves_crowded_origins_their_room_for_publishes(make_tier):
+    cluster, ticks = make_tier(4, capacity="1M")
+    upgrade(cluster, publish_large_table(cluster, ticks))
+    before = holders(cluster.origins, "*.file")
+    *others, down = cluster.origins
+    down.stop()
+    for origin in others:  # They forget what it has said.
+        origin.restart()
+    refused = cluster.run("publish", "t", ticks.new_file(), check=False)
+    assert refused.returncode and "keep their last 10% of room" in refused.stderr
+    assert before.items() <= holders(cluster.origins, "*.file").items()
+    down.start()
+    wait_settled(cluster)
+    cluster.publish("t", ticks.new_file())
+
+
+def test_an_origin_with_surplus_copies_has_its_share_all_the_same(make_tier):
+    cluster, ticks = make_tier(5, repair_rate="1K")
+    grow_an_old_lone_origin(cluster, ticks)
+    said = f"origin {cluster.origin.address} has its share"
+    wait_until(lambda: said in cluster.origins[1].log.read_text().rpartition(" on port ")[2], said)
+    assert tier_status(cluster)[cluster.origin.address]["surplus_copies"] > 0
+
+
 def test_an_old_head_gets_its_copies_while_two_new_origins_are_down(make_tier):
     cluster, ticks = make_tier(5, repair_rate="1K")
     grow_an_old_lone_origin(cluster, ticks)
