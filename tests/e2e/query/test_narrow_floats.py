@@ -35,6 +35,11 @@ def test_it_is_compared_whole(shared_cluster, volume):
     assert got == [[False, True, False, True, 0]]
 
 
+def test_a_constant_may_stand_for_a_float(shared_cluster):
+    sql = "SELECT least(close, 2147483647) = close, coalesce(NULL::FLOAT, 999999999) FROM bars"
+    assert rows_of(ask(shared_cluster.host, BARS.format(1) + sql)) == [[True, 1e9]]
+
+
 def test_a_written_cast_and_arithmetic_still_round(shared_cluster):
     sql = "SELECT volume::FLOAT, coalesce(volume::FLOAT, close), close + volume FROM bars"
     assert rows_of(ask(shared_cluster.host, BARS.format(2**24 + 1) + sql)) == [[2**24] * 3]

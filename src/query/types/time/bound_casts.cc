@@ -324,8 +324,9 @@ class Mender : public duck::LogicalOperatorVisitor {
            !HasPostgresMeaning(value);
   }
 
+  // A constant is only a way to write a FLOAT, as in least(px, 2147483647).
   void KeepIntegerWhole(ExpressionPtr& value) {
-    if (RoundsInteger(*value)) ForbidRoundedInteger(context_, value);
+    if (RoundsInteger(*value) && !value->IsFoldable()) ForbidRoundedInteger(context_, value);
   }
 
   void CompareExactly(const ComparedSides& sides) {
