@@ -83,3 +83,26 @@ def test_a_row_that_changed_its_partition_goes_into_no_file_there(desk):
     holder = desk.rows("SELECT _file FROM @ WHERE id = 20")[0][0]
     desk.publish(f"--remove {holder}")
     assert desk.rows("SELECT id FROM @ WHERE day = 2") == [(10,)]
+
+
+def test_such_a_row_lies_in_its_days_folder_so_that_no_folder_is_renamed(desk):
+    publish_days(desk)
+    upsert(desk, "f", [10])
+    chosen = "--at 2 --where 'id >= 20 or px = 1'"
+    desk.run(f"export @ ./out {chosen}")
+    (desk.folder / "old.txt").write_text(desk.run(f"files @ --names {chosen}").stdout)
+    desk.publish("./out --replace-list ./old.txt --based-on 2")
+    desk.publish("--remove d2/")
+    assert desk.column("id") == [10, 11, 30, 31]
+    desk.publish("--remove d1/")
+    assert desk.column("id") == [30, 31]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as the deleted rows")
+def test_an_export_of_a_wholly_corrected_day_may_take_its_place(desk):
+    publish_days(desk)
+    upsert(desk, "f", [20, 21])
+    desk.run("export @ ./out --where id>=20")
+    (desk.folder / "old.txt").write_text(desk.run("files @ --names --where id>=20").stdout)
+    done = desk.run("publish @ ./out --replace-list ./old.txt --based-on 2", check=False)
+    assert "rows_in_doubt" not in done.stderr
