@@ -12,7 +12,7 @@ today's outcome is right. So a fix would have to refuse or spoil the twin.
 | `check` misses files that 0.3.0 put out of order | Files that were named in that order |
 | `check` misses metadata that 0.3.0 dropped | Files that had none |
 | `sync` takes a folder that a table elsewhere has taken in | That folder before the table existed |
-| Files of a Delta checkpoint go by time once their commits are gone, unless the table tracks its rows | The same files, committed in that order |
+| Files of a Delta checkpoint go by time once their commits are gone | The same files, committed in that order |
 | `sym=A/raw/day=5/` gives no `sym` | `env=prod/lake/day=5/` |
 | `rows_since` shows no synced deletion | [A poller of new rows](../sync/rows-since-hid-a-deletion.md) |
 

@@ -97,11 +97,11 @@ Result<std::vector<Json>> ReadActions(Store& store, const Object& object) {
   std::vector<Json> actions;
   LACUNA_TRY(CatchBadMetadata(object.url, [&]() -> Status {
     if (object.url.ends_with(".parquet")) {
-      return ForEachParquetRow(store, object,
-                               {"add.path", "add.partitionValues", "add.size",
-                                "add.modificationTime", "add.deletionVector", "add.baseRowId",
-                                "metaData", "protocol", "sidecar.path", "sidecar.sizeInBytes"},
-                               [&](Json row) { actions.push_back(std::move(row)); });
+      return ForEachParquetRow(
+          store, object,
+          {"add.path", "add.partitionValues", "add.size", "add.modificationTime",
+           "add.deletionVector", "metaData", "protocol", "sidecar.path", "sidecar.sizeInBytes"},
+          [&](Json row) { actions.push_back(std::move(row)); });
     }
     return store.ForEachLine(object, [&](std::string_view line) {
       if (line.find_first_not_of(" \r") == line.npos) return;
@@ -139,7 +139,7 @@ class Replay {
   }
 
   // A checkpoint's rows have no order, so its files go by their turns in `earlier`. Those that it
-  // lacks go first, by their rows' ids if the table tracks rows, or else by when they were written.
+  // lacks go first, by when they were written.
   Status FinishCheckpoint(const Replay& earlier) {
     LACUNA_TRY(Apply(std::exchange(sidecars_, {})));
     is_in_checkpoint_ = false;
@@ -150,10 +150,6 @@ class Replay {
         all.emplace_back(file.add.value("modificationTime", int64_t{0}), key, &file);
       SortByName(all, [](const auto& each) { return std::string(std::get<1>(each)); });
       std::ranges::stable_sort(all, {}, [](const auto& each) { return std::get<0>(each); });
-      std::ranges::stable_sort(all, {}, [](const auto& each) {
-        const Json* id = Find(std::get<2>(each)->add, "baseRowId");
-        return id == nullptr ? -1 : id->get<int64_t>();
-      });
       std::ranges::stable_sort(all, {}, [&](const auto& each) {
         const auto found = earlier.live_.find(std::string(std::get<1>(each)));
         return found == earlier.live_.end() ? 0 : found->second.turn;

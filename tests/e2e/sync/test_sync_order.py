@@ -4,12 +4,10 @@ import json
 from datetime import datetime
 from pathlib import Path
 
-import pyarrow as pa
 import pytest
 
 from support.delta_log import Log, field
 from support.lakes import both, on_disk, parquet, writer_fixture
-from support.publishing import write
 
 pytest_plugins = ["support.lakes"]
 
@@ -87,23 +85,6 @@ def test_the_commits_behind_a_checkpoint_give_its_order(lake, first_commit, tmp_
     log.write(name, log.protocol, log.schema(field("x")), *adds[::-1])
     copy_over()
     assert in_order(lake) == [0, 1, 2, 3]
-
-
-@on_disk
-def test_the_ids_of_tracked_rows_give_the_order_of_lost_commits(lake):
-    log = Log(lake.url, field("x"), features=["v2Checkpoint"])
-    adds = [
-        log.add(f"{name}.parquet", {"x": [x]}, modificationTime=9 - x, baseRowId=x)
-        for x, name in enumerate("cba")
-    ]
-    (log.root / f"_delta_log/{0:020}.json").unlink()
-    numbers = dict.fromkeys(("size", "modificationTime", "baseRowId"), pa.int64())
-    kind = {"path": pa.string(), "partitionValues": pa.map_(pa.string(), pa.string())} | numbers
-    rows = pa.array([add["add"] for add in adds[::-1]], pa.struct(kind))
-    sidecar = write(log.root / "_delta_log/_sidecars/s.parquet", add=rows)
-    pointer = {"sidecar": {"path": sidecar.name, "sizeInBytes": sidecar.stat().st_size}}
-    log.write(f"{3:020}.checkpoint.{log.id}.json", log.protocol, log.schema(field("x")), pointer)
-    assert in_order(lake) == [0, 1, 2]
 
 
 def tied(*values, hours=None):
