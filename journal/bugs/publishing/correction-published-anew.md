@@ -8,7 +8,8 @@ file.
 
 **Fix.** Where a chain ends in a file that left with nothing in its place, `FollowRepublished` goes on with the next
 file of that name, and the reload is refused with the `--remove` to add. It passes over a file that came as a
-correction of others, since jobs reuse such names, and a scope that has been loaded again since.
+correction of others, since jobs reuse such names, and a scope that has been loaded again since. After an independent
+tester (a model) met a needless refusal, it also passes over any upsert under the name of a file whose rows were deleted.
 
 **Cost.** Unrelated rows that are appended under a removed correction's name stop the scope's next reload, until it is
 given `--leave-moved-rows`.

@@ -21,11 +21,17 @@ We had just made a reload keep corrections beside their neighbours. The tester's
 inside the one before, whose guest a re-sort had made it. A reload now leaves its last guests behind all new rows. For
 the same reason it goes where the rows that it takes out stood, before it looks at guests that stay.
 
+A second tester (a model) found that this fix put a twice corrected day last. The first correction lost only marked
+rows, and so passed for an ordinary file whose place was right. Such a file now says nothing, and keys decide. Files that
+share a deleted span also kept the order of the corrections that they overlapped, and now go by their keys. A namesake
+beside a deletion was passed over, and a window's new day went first if the dropped one had no recorded keys.
+
 **What we did not do.** Storing the reloaded day at its place would make most of these rules needless. But the place
 may be inside a merged file that the command has no leave to cut, and other moved rows there would each need a side.
 
 **Cost.** A publish that cuts a merged file in a corrected table reads its list of parts up to twice more.
 
-**Still open.** After a re-sort that scatters a wholly corrected day, its reload's new rows go last.
+**Still open.** After a re-sort that scatters a wholly corrected day, its reload's new rows go last. Beside a deletion, a file
+that overlaps none of the deleted ones takes the place of the first.
 
 **Test.** tests/e2e/publish/test_reloading_corrected_spans.py.

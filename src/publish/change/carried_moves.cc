@@ -251,6 +251,11 @@ Status Carrier::PlaceReplacements(const Marks& leaving, const Marks& rows) {
     corrections_.push_back({pair.old_index, pair.new_index});
   if (twins.doubts.empty()) return {};
   LACUNA_ASSIGN(const Marks removed, RowsOnlyRemoved(ClaimsRewrite(change_)));
+  // A file that came beside a deletion has no keys, and only a rewrite must have its rows.
+  std::erase_if(twins.doubts, [&](const Doubt& doubt) {
+    return doubt.cause.reason == Reason::kNoSuchColumn && !ClaimsRewrite(change_) &&
+           std::ranges::none_of(change_.removals, &Removal::is_replaced);
+  });
   std::ranges::copy_if(twins.doubts, std::back_inserter(doubts_),
                        [&](const Doubt& doubt) { return !doubt.rows.Without(removed).empty(); });
   return {};

@@ -141,7 +141,8 @@ Error Cause(std::string_view text) {
 
 Status AddTwins(Table& table, const Newcomers& coming, const KeyedRows& keyed,
                 const Workspace& workspace, Twins& twins) {
-  if (keyed.columns.empty()) return Cause("their keys are not known");
+  if (keyed.columns.empty())
+    return Fail(Code::kInvalid, Reason::kNoSuchColumn, "their keys are not known");
   const ListedRows& listed = coming.listed;
   RowKeys keys(table, listed, keyed.columns, workspace);
   LACUNA_ASSIGN(const auto old, AddKeys(keys, keyed.rows));

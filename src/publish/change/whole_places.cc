@@ -59,9 +59,12 @@ Result<std::vector<std::optional<uint64_t>>> FindPlacesOfCorrection(Table& table
   LACUNA_ASSIGN(Marks rows,
                 RowsOfFiles(table, coming.before, coming.listed, {&leaver, 1}, workspace));
   rows = Common(rows, coming.leaving);
-  if (!rows.Without(MovedRows(coming.listed.moves)).empty()) return places;
+  const Marks moved = MovedRows(coming.listed.moves);
+  if (!rows.Without(moved).empty()) return places;
   std::optional<uint64_t> place = FirstMoved(coming.listed.moves, rows.Without(lasting));
-  if (!place) return places;
+  if (!place && !rows.empty()) return places;
+  // A deletion also erases rows that were marked, whose places later corrections may have.
+  if (rows.empty()) rows = Common(moved, coming.leaving);
 
   LACUNA_ASSIGN(const auto pairs, TwinsInOrder(table, coming, rows, workspace));
   std::map<std::string_view, std::vector<Twins::Pair>> by_file;
@@ -175,25 +178,35 @@ Status Carrier::PlaceInDeletedSpan() {
   if (deleted.empty() || std::ranges::adjacent_find(deleted, are_apart) != deleted.end()) return {};
   const Marks leaving = LeavingRows();
   const Marks moved = Common(leaving, MovedRows(moves_));
-  std::set<std::string_view> meant;
-  for (const FileEntry* file : unplaced_) {
-    if (Staged(*file).intent.appends) continue;
-    LACUNA_ASSIGN(const Newcomers coming, AsNewcomers(leaving, {&file, 1}));
-    const auto leaver = done_.arranged.leavers.find(file->name);
+  std::vector<const FileEntry*> files = unplaced_;
+  std::erase_if(files, [&](const FileEntry* file) { return Staged(*file).intent.appends; });
+  if (files.empty()) return {};
+  LACUNA_ASSIGN(const Newcomers coming, AsNewcomers(leaving, files));
+  LACUNA_ASSIGN(const auto pairs, TwinsInOrder(table_, coming, moved, workspace_));
+  std::map<std::string_view, size_t> first_twins;
+  for (const Twins::Pair& pair : pairs) first_twins.emplace(pair.file, first_twins.size());
+  // They go by their first twins, and one that has none follows the file that was given before it.
+  std::multimap<size_t, std::string_view> meant;
+  for (size_t rank = 0; const StagedFile* file : done_.arrivals.files) {
+    const std::string& name = file->entry.name;
+    if (file->intent.appends) continue;
+    const auto twin = first_twins.find(name);
+    const auto leaver = done_.arranged.leavers.find(name);
     if (leaver == done_.arranged.leavers.end()) {
       // One that bounds have put last may be a window's next file.
-      LACUNA_ASSIGN(const Twins twins, FindTwins(table_, coming, moved, workspace_));
-      if (twins.pairs.empty() && twins.doubts.empty()) continue;
+      if (twin == first_twins.end()) continue;
     } else {
       // It may have the place of a merged file's part that is no correction.
       LACUNA_ASSIGN(const Marks rows, RowsOfFiles(table_, done_.before, coming.listed,
                                                   {&leaver->second, 1}, workspace_));
-      if (Common(rows, moved).empty()) continue;
+      if (!Common(rows, leaving).empty() && Common(rows, moved).empty()) continue;
     }
-    meant.insert(file->name);
+    if (twin != first_twins.end()) rank = twin->second;
+    meant.emplace(rank, name);
   }
-  PlaceWhole(deleted.begin()->second.first,
-             [&](const FileEntry& file) { return meant.contains(file.name); });
+  for (const std::string_view name : std::views::values(meant))
+    PlaceWhole(deleted.begin()->second.first,
+               [&](const FileEntry& file) { return file.name == name; });
   return {};
 }
 
@@ -289,7 +302,8 @@ Status Carrier::PlaceAtCorrections(const Marks& leaving, const Marks& lasting) {
   for (const FileEntry* file : unplaced_) {
     const auto leaver = done_.arranged.leavers.find(file->name);
     if (leaver != done_.arranged.leavers.end() && !Staged(*file).intent.is_stated() &&
-        !ClaimsRewrite(change_) && done_.arrivals.links.at(file->name).namesakes.empty())
+        !ClaimsRewrite(change_) &&
+        (change_.deletes() || done_.arrivals.links.at(file->name).namesakes.empty()))
       by_leaver[leaver->second].push_back(file);
   }
   for (const auto& [leaver, files] : by_leaver) {

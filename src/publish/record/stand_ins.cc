@@ -105,6 +105,9 @@ Result<Followed> FollowRepublished(std::set<Published> files, const format::Tree
     for (const Published& gone : followed.removed) {
       LACUNA_ASSIGN(const std::optional<Published> next, LastOfName(gone.name, contents));
       if (!next || followed.all.contains(*next)) continue;
+      // A job's path for corrections is free again once their rows have been deleted.
+      LACUNA_ASSIGN(const rules::Heirs heirs, contents.HeirsOf(gone));
+      if (heirs.all && upserts.contains(*next)) continue;
       LACUNA_ASSIGN(const bool is_anothers, TookAPlace(*next, tree, pages, contents, upserts));
       if (!is_anothers) files.insert(*next);
     }

@@ -1,5 +1,7 @@
 """Known bugs of upserts and merges. Each test asks for what should happen."""
 
+from datetime import datetime
+
 import pytest
 
 from support.desk import Desk
@@ -73,3 +75,17 @@ def test_late_rows_of_a_wholly_corrected_day_stay_before_the_next_after_a_resort
     desk.write("again/d1/a.parquet", id=[10, 11, 12], sym=list("ABB"))
     desk.publish("./again --replace d1/ --remove fix.parquet --split-compacted")
     assert desk.rows("SELECT last(id) FROM @ WHERE sym = 'B'") == [(21,)]
+
+
+@fails("a file that overlaps none of the deleted ones takes the place of the first")
+def test_a_late_file_of_a_reloaded_span_follows_the_one_before_it(desk):
+    def write(folder, files):
+        for name, hours in files.items():
+            times = [datetime(2026, 1, 1, i) for i in hours]
+            desk.write(f"{folder}/{name}.parquet", ts=times, load=[folder] * len(hours))
+
+    write("lake", {"a": [1, 2], "b": [3, 4], "c": [20]})
+    desk.publish("./lake")
+    write("again", {"x": [1, 2], "y": [3, 4], "z": [6]})
+    desk.publish("./again --delete-where hour(ts)<10")
+    assert desk.column("hour(ts)") == [1, 2, 3, 4, 6, 20]

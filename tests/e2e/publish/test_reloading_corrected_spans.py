@@ -72,6 +72,15 @@ def test_so_do_days_with_another_between_them(desk, upkeep, fixed):
     assert desk.column("id") == rows
 
 
+@pytest.mark.parametrize("days", [[2], [2, 4]])
+def test_so_do_days_that_were_corrected_twice(desk, days):
+    correct(desk, [22, 32, 42])
+    ids = [i for number in days for i in day(number)]
+    desk.publish(f"{write(desk, 'next.parquet', ids, 3)} --upsert-by id")
+    reload(desk, {number: day(number) for number in days}, f"--delete-where 'day(ts) IN {days}'")
+    assert desk.column("id") == WEEK
+
+
 def test_a_span_that_follows_the_file_that_it_cuts_keeps_its_corrected_row(desk):
     desk.publish(write(desk, "all.parquet", day(1) + day(2) + day(3)))
     desk.publish(f"{write(desk, 'fix.parquet', [23], 1)} --upsert-by id")
@@ -195,3 +204,36 @@ def test_a_reload_does_not_go_before_another_day_that_a_resort_made_its_guest(de
     desk.run("compact @ --sort-by id")
     put("again", 3, [*day(3), 34], "--replace day=3/")
     assert desk.column("id") == [*WEEK[:9], 34]
+
+
+def test_a_window_drops_a_reloaded_day_and_adds_the_next_at_the_end(desk):
+    correct(desk, day(1))
+    for number in (1, 6):
+        desk.publish(f"{write(desk, f'{number}.parquet', day(number), 2)} --delete-where day(ts)=1")
+    assert desk.column("id") == WEEK[3:] + day(6)
+
+
+def test_a_reloaded_day_is_loaded_again_under_its_name_with_the_next(desk):
+    correct(desk, day(2))
+    desk.publish(f"{write(desk, '2.parquet', day(2), 3)} --delete-where day(ts)=2")
+    reload(desk, {2: day(2), 3: day(3)}, "--delete-where 'day(ts) IN (2, 3)'")
+    assert desk.column("id") == WEEK
+
+
+@pytest.mark.parametrize("given", ["./2.parquet ./3.parquet", "./3.parquet ./2.parquet"])
+def test_wholly_corrected_days_do_not_take_the_order_of_their_corrections(desk, given):
+    correct(desk, day(3))
+    desk.publish(f"{write(desk, 'next.parquet', day(2), 1)} --upsert-by id")
+    for number in (2, 3):
+        write(desk, f"{number}.parquet", day(number), 2)
+    desk.publish(f"{given} --delete-where 'day(ts) IN (2, 3)'")
+    assert desk.column("id") == WEEK
+
+
+def test_a_window_removes_a_reloaded_day_after_a_resort(desk):
+    correct(desk, day(1))
+    write(desk, "again/d1/p.parquet", day(1), 2)
+    desk.publish("./again --delete-where day(ts)=1")
+    desk.run("compact @ --sort-by ts")
+    desk.publish(f"{write(desk, '6.parquet', day(6))} --remove d1/ --split-compacted")
+    assert desk.column("id") == WEEK[3:] + day(6)

@@ -131,6 +131,14 @@ def test_the_job_of_a_growing_file_does_not_double_its_correction(desk, way, ids
     assert desk.column("id") == ids
 
 
+def test_the_path_of_a_busted_correction_may_bring_another_days_keys(desk, week):
+    desk.publish("./fix/1.parquet --upsert-by id")
+    desk.publish("--delete-where id=1")
+    desk.publish(f"{write(desk, 'fix/1.parquet', [4], day=6)} --upsert-by id")
+    desk.publish("--remove mon/")
+    assert desk.column("id") == [3, 4]
+
+
 def test_a_correction_that_was_left_is_not_asked_about_again(desk, week):
     desk.publish(*WAYS["as_a_folder"])
     job = "publish @ ./lake --replace mon/"
