@@ -12,8 +12,8 @@ waits, and their causes were not fixed.
 |---|---|
 | The tests of `make model`, in three shards | All 69 passed |
 | `make upgrade-check ARGS=846baee9` | Passed, with 13,721 answers |
-| The same at 92fa13fb | Passed, with 13,951 answers |
-| tests/e2e/compatibility/test_upserts_during_an_upgrade.py, with `LACUNA_0_4_0` | Passed on both commits |
+| The same at 92fa13fb and e2cd444f | Passed, with 13,951 and 13,933 answers |
+| tests/e2e/compatibility/test_upserts_during_an_upgrade.py, with `LACUNA_0_4_0` | Passed on all three commits |
 | `python -m bench.herd --size real --systems lacuna --repeats 1 --folder /dev/shm` | Both workloads had 12 right answers and no refusal. At that load, p99 was 2.59 link floors together and 1.44 spread. |
 
 ## The history checker
