@@ -17,7 +17,10 @@ back between two commits.
 
 **Cost.** After a labelling or a `retire --undo`, each table's next commit waits for its own copies.
 
+**What it missed.** Another independent tester (a model) put one wrong site right, so that the racks became the domains. That origin's rack
+had not changed, so nothing was counted. A label that changes the level is now a return too.
+
 **Left.** 0.4.0 can't keep the new field, so returns are not counted until every origin is upgraded. First labels are noticed
-even then.
+even then. Sites that become racks because a site is forgotten are left to repair, like any loss.
 
 **Tests.** Those of old addresses and of new labels in tests/e2e/origin/test_grown_tier.py, and one that leaving makes no commit wait.

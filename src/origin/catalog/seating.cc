@@ -45,11 +45,15 @@ Roster Relabelled(Roster roster, const std::string& address, const net::Labels& 
   const auto found = roster.seats.find(address);
   if (found == roster.seats.end()) return roster;
   Seat& seat = found->second;
+  const net::Domains::Level level = DomainsOf(roster).level();
   const net::Labels before = std::exchange(seat.labels, Relabel(seat.labels, wanted));
   if (seat.labels == before) return roster;
   ++seat.revision;
   const net::Domains domains = DomainsOf(roster);
-  if (domains.NameFor(before) != domains.NameFor(seat.labels)) roster.CountReturn(address);
+  const bool has_new_domains = domains.count() > 0 && domains.level() != level;
+  if (has_new_domains || domains.NameFor(before) != domains.NameFor(seat.labels)) {
+    roster.CountReturn(address);
+  }
   return roster;
 }
 

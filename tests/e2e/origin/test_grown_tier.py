@@ -226,6 +226,21 @@ def test_each_site_has_the_older_files_of_a_version_that_follows_new_labels(make
         assert holders([west], "*.file").keys() == holders(cluster.origins, "*.file").keys()
 
 
+def test_a_label_that_turns_sites_into_racks_makes_the_copies(make_tier):
+    cluster, ticks = make_tier(4, repair_rate="1K", site="east", rack="a")
+    _, _, other_rack, mislabelled = cluster.origins
+    other_rack.restart(rack="b")
+    sites = {origin.address: "east" for origin in cluster.origins}
+    mislabelled.restart(site="west")
+    wait_for_sites(cluster, sites | {mislabelled.address: "west"})
+    head = publish_large_table(cluster, ticks)
+    mislabelled.restart(site="east")
+    wait_for_sites(cluster, sites)
+    wait_for_head(cluster, head)
+    cluster.publish("t", ticks.new_file())
+    assert len(holders([other_rack], "*.file")) == 61
+
+
 @pytest.mark.parametrize("how", ["forget", "retire"])
 def test_a_commit_does_not_wait_for_the_copies_of_an_origin_that_leaves(make_tier, how):
     cluster, ticks = make_tier(4, repair_rate="1K")

@@ -154,3 +154,23 @@ def test_a_folders_publish_does_not_wait_for_the_bucket_at_each_old_file(bucket,
     before = bucket.gate.requests["GET"]
     cluster.publish("ticks", ticks.folder)
     assert bucket.gate.requests["GET"] - before < len(old)
+
+
+@is_open("a stand-in keeps the copies that it made while a second origin was away")
+@pytest.mark.release_only
+def test_crowded_origins_get_their_room_back_after_a_short_absence(make_tier):
+    cluster, ticks = make_tier(4, capacity="1M", repair_after="2s")
+    ticks.append(files=40, rows=15_000)
+    wait_settled(cluster)
+    *stayers, away, down = cluster.origins
+
+    def stored():
+        return sum(len(blob_paths(origin, "*.file")) for origin in stayers)
+
+    before = stored()
+    kill_all([away, down])
+    wait_until(lambda: stored() > before, "the last copies to be doubled")
+    away.start()
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: stored() == before, "the room to come back", timeout_s=10)
+    assert stored() == before
