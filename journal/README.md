@@ -154,4 +154,5 @@ These files keep earlier measurements in full, with their commits, targets and m
 - [Publishing, sorting and syncing](runs/publishing.md)
 - [The checks of release 0.3.0](runs/release-checks.md)
 - [The checks of origins for release 0.5.0](runs/origin-checks-0.5.0.md)
+- [The checks of release 0.5.0, and what its fixes cost](runs/checks-0.5.0.md)
 - [What right answers cost](cost-of-right-answers.md)

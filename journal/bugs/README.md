@@ -25,6 +25,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An upserted row lost its place in a live table, and in `rows_since`](publishing/corrected-row-loses-its-place.md)
 - [The later files of a correction went to the table's end](publishing/correction-in-several-files.md)
 - [A correction lost its place](publishing/correction-loses-place.md)
+- [A reload doubled a correction that was replaced in two steps](publishing/correction-published-anew.md)
 - [A correction went in beside its file under another spelling of the name](publishing/correction-under-another-spelling.md)
 - [Corrections by key went wrong in daily jobs](publishing/corrections-in-daily-jobs.md)
 - [A part of a merged file that lists no parts was doubled after a deletion](publishing/cut-part-of-untold-file.md)
@@ -37,12 +38,14 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A new file was left out because it equalled a removed one](publishing/equal-of-a-removed-file.md)
 - [A compaction that erased from one input dropped pandas' index and zone](publishing/erased-input-cost-a-merge-its-metadata.md)
 - [A copy by exports doubled rows whose files had ended](publishing/export-forgets-ended-files.md)
+- [After a replacement by its export, a table applied old corrections again](publishing/export-forgot-where-corrections-came-from.md)
 - [A table that took an export misjudged folders](publishing/export-loses-a-folders-meaning.md)
 - [Flaws in the fixes for moved and gone rows](publishing/fixes-of-moved-rows-went-wrong.md)
 - [A `FLOAT` key was refused once its column had widened](publishing/float-key-after-widening.md)
 - [`--remove` took out only a part of a partition](publishing/folder-removed-in-part.md)
 - [Names with fractions went out of order](publishing/fractions-out-of-order.md)
 - [A publish failed if the head that it had read expired](publishing/freed-head-fails-publish.md)
+- [A growing file's job doubled that file's correction](publishing/growing-job-doubles-its-correction.md)
 - [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
 - [A folder's job undid a rollback](publishing/job-undoes-rollback.md)
 - [The judge guessed what a folder's files were for](publishing/judge-guesses.md)
@@ -50,6 +53,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`--delete-keys` ignored an unnamed pandas index](publishing/key-list-ignores-its-index.md)
 - [The retry of a `--delete-keys` deleted a later row](publishing/key-list-retry-from-another-folder.md)
 - [An upsert read its keys with other types than its commit](publishing/keys-read-with-other-types.md)
+- [A correction that had been left out was applied once it had moved](publishing/left-out-correction-came-back.md)
 - [A table forgot the files that it had left out](publishing/left-out-names-were-forgotten.md)
 - [A list of keys in CSV was read too leniently](publishing/lenient-key-lists.md)
 - [A waiting list went into other columns after a rollback or `--replace-all`](publishing/list-misses-passed-name.md)
@@ -74,12 +78,14 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An overwritten partition kept files that were named from within it](publishing/overwrite-misses-deeper-names.md)
 - [A correction that was passed over was applied days later](publishing/passed-over-correction-came-later.md)
 - [Files lost their places after a re-sort, or in a rewrite of several days](publishing/places-after-a-re-sort.md)
+- [A replacement or a rewrite took a corrected row out of its place](publishing/places-lost-in-a-replacement.md)
 - [`--prefix` missed merged rows](publishing/prefix-misses-merged-rows.md)
 - [Publishing a damaged file again mended nothing](publishing/publishing-again-mends-nothing.md)
 - [The list of an hour that changed nothing was taken beside a fresh one](publishing/quiet-hours-list.md)
 - [A lost commit's files were freed because a rejected version had its number](publishing/rejected-by-number.md)
 - [A folder's reload doubled a correction of another name](publishing/reload-doubles-a-stand-in.md)
 - [A folder's replacement guesses what digits after a point mean](publishing/reload-guesses-after-point.md)
+- [A corrected day went last when it was loaded again](publishing/reloaded-day-out-of-place.md)
 - [A folder's replacement was left out, and its removal applied](publishing/removal-without-its-replacement.md)
 - [A list of removals took another file for a name that ends in a blank](publishing/remove-list-trims-a-name.md)
 - [A removed file went straight back in from its folder](publishing/removed-file-stays.md)
@@ -98,16 +104,19 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The retry of a deletion that also dropped or renamed its column failed](publishing/retry-of-deletion-with-column-edit.md)
 - [A retry was refused after a compaction and any deletion](publishing/retry-refused-for-other-deletion.md)
 - [A retry undid a correction](publishing/retry-undoes-correction.md)
+- [A rewrite brought back a corrected row that had been deleted](publishing/rewrite-brings-back-a-corrected-row.md)
 - [A rewrite of one exported file doubled or lost an upserted row](publishing/rewrite-of-one-exported-file.md)
 - [A rewritten file was left out, though its rows were gone](publishing/rewritten-input-left-out.md)
 - [A rollback took out batches that it had not seen](publishing/rollback-takes-unseen-batches.md)
 - [A copy by exports kept a correction that its source had rolled back](publishing/rolled-back-correction-in-copy.md)
 - [A deletion that was rolled back stayed in a copy by exports](publishing/rolled-back-deletion-missing-from-copy.md)
 - [Upserts from pandas added columns of row numbers](publishing/row-numbers-become-columns.md)
+- [A new correction was dropped if its path had last had the same bytes](publishing/same-path-and-bytes-dropped-a-correction.md)
 - [A name or folder missed the rows that had moved out of it](publishing/scope-misses-moved-rows.md)
 - [`--rolled-back take` put a second correction beside the original](publishing/second-correction-came-back-beside-original.md)
 - [Files below `sym=A/raw` and `sym=B/raw` lost their symbols](publishing/second-value-above-is-lost.md)
 - [`--rolled-back skip` dropped a later correction with the same bytes](publishing/skip-dropped-a-later-correction.md)
+- [`--rolled-back skip` dropped new corrections with the undone bytes](publishing/skip-dropped-new-equal-files.md)
 - [A rolled-back file came back despite `--rolled-back skip`](publishing/skipped-file-comes-back.md)
 - [A slow commit could starve beside busy jobs](publishing/slow-commit-starves.md)
 - [A table's order passed to another column](publishing/sort-key-passes-on.md)
@@ -172,14 +181,18 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Any local user could read a sort's spilled values](files/sort-spill-readable.md)
 - [`--sort-by` refused a file whose footer counts no rows](files/sort-trusts-row-total.md)
 - [Spark 4.0's variants came as two blobs](files/spark-40-variants.md)
+- [A column with no name got one when its file was written again](files/unnamed-column-got-a-name.md)
 - [A filtered pandas frame gained a column](files/unnamed-index-became-a-column.md)
 - [Wide spaces changed a query's text and operators](files/wide-spaces.md)
 - [A compaction changed a folder's value in a column that 0.2.0 had widened](files/widened-folder-value-changes.md)
 
 ## Exports and `check`
 
+- [An exported file's ancestors took its folder's values](exports/ancestors-took-their-heirs-folder.md)
 - [`check` missed files that 0.2.0 took beside their merged export](exports/check-misses-exported-parts.md)
 - [`check` missed a NaT in a file that had been written again](exports/check-misses-rewritten-nat.md)
+- [An export put corrected rows into another day's file](exports/corrected-rows-in-a-strangers-file.md)
+- [A correction that was exported alone went beside the row that it corrects](exports/correction-exported-alone.md)
 - [An export copied files that other readers misread](exports/export-copies-misread-types.md)
 - [An export did not read as its version](exports/export-differs.md)
 - [A copy took a corrected hour beside the old one](exports/export-doubles-corrected-hour.md)
@@ -190,6 +203,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An export gave a column of no type as integers, and failed on the longest names](exports/export-null-type-and-long-names.md)
 - [Polars could not read its own categories in an export](exports/export-of-polars-categories.md)
 - [An export that was published again lost or doubled rows](exports/export-published-again.md)
+- [A file's first heirs hid its later ones from a copy](exports/first-heir-hid-the-others.md)
 - [An export by 0.2.0 doubled the partitions whose values it had taken in](exports/old-export-doubles-partitions.md)
 - [Some files of a rewrite passed for all the rows of its inputs](exports/part-of-export-stands-for-all.md)
 - [A copy by exports doubled the rows that its source had loaded again](exports/reloaded-source-doubles-copy.md)
@@ -201,6 +215,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The second of two equal exported files was left out](exports/second-equal-export-left-out.md)
 - [Some files of a whole export hid or doubled rows](exports/some-files-of-an-export.md)
 - [A stopped export read as fewer rows](exports/stopped-export-read-as-fewer-rows.md)
+- [A table that took a whole export with corrections believed that it had only a part](exports/woven-export-stayed-in-part.md)
 
 ## Syncing
 
@@ -257,6 +272,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 - [A channel could not add a column if another channel had one that it lacked](feeds/added-column-passed-for-a-rename.md)
 - [A dict of dicts was committed as its row labels](feeds/dict-of-dicts-gave-labels.md)
+- [A writer that was opened before its table added a column of row numbers](feeds/early-writer-added-row-numbers.md)
 - [A writer cut the times in a dict's keys](feeds/keys-of-a-dict-lost-nanoseconds.md)
 - [A channel without an offset printed 0](feeds/no-offset-was-printed-as-0.md)
 - [NumPy's bytes were cut at a zero](feeds/numpy-texts-were-cut.md)
@@ -305,6 +321,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 
 - [A retired origin's address, reused by another tier, took publishes and queries](origins/address-reused-by-another-tier.md)
 - [A tier whose addresses all changed never recovered](origins/all-origins-moved.md)
+- [A staged commit blamed the origins for an archived object](origins/archived-stage-called-missing.md)
 - [One bad byte in one ledger failed queries and stopped repair](origins/bad-ledger-record.md)
 - [One bad sector stopped an origin at its start](origins/bad-sector-stopped-an-origin.md)
 - [A recovery parsed the whole catalog again after every lost race](origins/catalog-parsed-again.md)
@@ -355,8 +372,12 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Latest queries were refused while etcd's leader had a lossy link](origins/lossy-leader.md)
 - [A lost commit's files were freed as abandoned](origins/lost-commit-swept.md)
 - [`lacuna lost` said that nothing was lost, though a filter file was](origins/lost-omitted-filters.md)
+- [A table that has lost its records stops the backup of all](origins/lost-records-stop-every-backup.md)
+- [One lost root stops `lacuna log`](origins/lost-root-stops-the-log.md)
+- [After a restart, mending a rotten correction undid a later one](origins/mend-after-a-restart.md)
 - [A mend forgot what the table knew of its files](origins/mend-forgot-what-the-table-knew.md)
 - [Mending a lost correction undid a later one](origins/mend-undid-a-later-correction.md)
+- [A mend with an id or a staged list undid a later correction](origins/mend-with-an-id-or-a-list.md)
 - [A merger decoded publishers' files with the origin's key](origins/merger-had-no-sandbox.md)
 - [One table's missing records stopped listings and joins](origins/missing-records-stopped-listing.md)
 - [One table's missing records stopped the tier](origins/missing-records-stopped-tier.md)
@@ -382,14 +403,20 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
 - [A publish waited long for a site that was lossy or silent](origins/publish-waits-for-a-sick-site.md)
+- [Commands that added to one receipt at once lost each other's entries](origins/racing-receipts-lost-entries.md)
 - [A full etcd refuses a query of a recent time](origins/refusals-of-the-catalog.md)
+- [A reload beside stopped origins undid a dropped column](origins/reload-gave-up-a-silent-root.md)
+- [A renamed origin counted twice](origins/renamed-origin-counted-twice.md)
 - [A busy host went on using its old certificate](origins/renewed-certificate-unused.md)
+- [A mend that is run twice undoes a later correction](origins/repeated-mend-undoes-a-later-correction.md)
 - [`resolve` and repair counted stubs that nobody had examined](origins/resolve-counted-stale-stubs.md)
 - [A verdict on one table forced lost files on another](origins/resolve-forces-lost-files.md)
 - [A verdict brought back versions whose files were gone](origins/resolve-revives-freed-version.md)
 - [`resolve` chose a history whose files were gone](origins/resolve-to-freed-history.md)
 - [`resolve` could not choose the side without a new table](origins/resolve-without-a-table.md)
+- [A restart beside an origin that is down fills crowded disks](origins/restart-beside-a-down-origin-fills-disks.md)
 - [A member of etcd that had restarted was shown as down](origins/restarted-member-shown-down.md)
+- [A restore did not put back a file with a rotten footer](origins/restore-missed-a-rotten-footer.md)
 - [A restore during an upgrade brings versions that some origins can't read](origins/restore-of-upserts-during-an-upgrade.md)
 - [One of three origins dropped its copies as it retired](origins/retirement-drops-third-copy.md)
 - [Retiring never ended](origins/retiring-never-ended.md)
@@ -408,6 +435,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Settling a time went by the clocks alone](origins/settling-went-by-the-clocks.md)
 - [Sick disks held up backups, sweeps and an upgraded origin](origins/sick-disks-block-reads.md)
 - [A silent connection between origins hung a commit](origins/silent-connection-hung-a-commit.md)
+- [An origin that was down counted as a copy that it never had](origins/silent-owner-counted-as-a-copy.md)
 - [A slow, steady bucket was refused](origins/slow-bucket-was-refused.md)
 - [A power cut could leave a failed publish's files on a host](origins/spread-list-after-its-files.md)
 - [A stale stub hid a sound object](origins/stale-stub-hid-a-sound-object.md)
@@ -415,6 +443,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Latest queries were refused while etcd stalled and an origin was down](origins/stall-with-an-origin-down.md)
 - [`cluster status` still listed an origin that `recover --without` had dropped](origins/status-after-recover.md)
 - [cluster status named tables to any certificate](origins/status-names-tables.md)
+- [The status trusted a count from before a loss](origins/status-trusted-a-busy-repairer.md)
 - [Steady use filled etcd](origins/steady-use-filled-etcd.md)
 - [A pin kept what a tag had meant in a discarded history](origins/tag-outlives-its-history.md)
 - [A file with three damaged copies was never mended](origins/three-damaged-copies.md)
@@ -423,6 +452,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An origin on a new etcd offered an old version](origins/two-catalogs.md)
 - [Two lone origins passed for one tier](origins/two-lone-origins.md)
 - [The retry of an interrupted `drop --undo` undid an earlier drop too](origins/undo-retried.md)
+- [A live table that came back expired its successor's versions](origins/undone-live-table-expired-its-successor.md)
 - [A lone origin whose disk could not be read said that it had no such blob](origins/unreadable-disk-called-absent.md)
 - [An upsert during an upgrade made a version that some origins could not read](origins/upsert-during-an-upgrade.md)
 - [Once a wrong date had passed, a time named an old version again](origins/wrong-date-was-forgotten.md)
@@ -450,6 +480,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Answers that were held back made named versions wait](hosts/held-answers-kept-their-workers.md)
 - [A host could not start on a full disk](hosts/host-cannot-start-on-full-disk.md)
 - [What a host still gets wrong](hosts/host-limits-left-open.md)
+- [The latest can't be fetched beside a pin of an expired version](hosts/latest-refused-beside-an-expired-pin.md)
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
 - [What earlier queries had left in a worker refused one that fits](hosts/leftovers-refuse-a-query.md)
 - [The limit on files stayed as it was at the start](hosts/limit-on-files-stayed-as-at-start.md)
@@ -477,9 +508,11 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A pin that exited 0 did not work offline](hosts/pin-loses-metadata.md)
 - [A pin could have a name that reads as a version](hosts/pin-named-like-a-version.md)
 - [A pin outlasted its chunks](hosts/pin-not-refilled.md)
+- [A new pin of a filter by a subquery's `max` lacked chunks](hosts/pin-of-an-extreme-lacks-chunks.md)
 - [A pin's name came to mean a version that a fetch only compared with](hosts/pin-takes-compared-versions.md)
 - [A pin turned a hole into no rows](hosts/pin-turned-a-hole-into-no-rows.md)
 - [A join with a pin waited twice, and a pin did not learn of later tags](hosts/pin-waits-twice.md)
+- [A pinned `changes_since` is refused once its versions expire](hosts/pinned-changes-refused-after-expiry.md)
 - [A pin of a dropped table cost every other table its kept results](hosts/pinned-drop-erases-results.md)
 - [A pinned maximum was refused offline](hosts/pinned-maximum-refused.md)
 - [A pin named `week` moved the pin `Week`](hosts/pins-differ-in-case.md)
@@ -542,6 +575,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A correlated ASOF join mixed its outer rows](sql/asof-in-lateral.md)
 - [An ASOF join since midnight took the day's first quote](sql/asof-since-midnight.md)
 - [An ASOF span looked ahead if a subquery computed its start](sql/asof-span-from-subquery.md)
+- [`INTERVAL '1 12:00:00'` was 12 hours and a second](sql/bare-number-was-seconds.md)
 - [The example bars closed on the first of tied trades](sql/bars-close-on-a-tie.md)
 - [Samples came from the first rows](sql/biased-samples.md)
 - [A cast was lifted out of `try` and `CASE`](sql/cast-lifted-out-of-try.md)
@@ -560,6 +594,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Days were miscounted where clocks change at midnight](sql/days-without-midnight.md)
 - [Decimals lost digits in silence](sql/decimals-lose-digits.md)
 - [Deeply nested JSON crashed a query](sql/deep-json-crash.md)
+- [`lag` cut the nanoseconds of its default](sql/default-cut-to-a-coarser-time.md)
 - [`list(DISTINCT x)` garbled a `TIMETZ` or a `BIT`](sql/distinct-aggregate-gives-sort-keys.md)
 - [In a window, an aggregate with `DISTINCT` took its items in no order](sql/distinct-items-of-a-window.md)
 - [`list(DISTINCT x)` ignored its subquery's order](sql/distinct-list-ignores-order.md)
@@ -571,6 +606,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An endless recursion never ended beside a scalar subquery](sql/endless-recursion-beside-a-subquery.md)
 - [A month was taken for 30 days, and 0.0 for -0.0](sql/equal-is-not-same.md)
 - [Functions failed on rows that they were kept from, and TRY gave garbage](sql/failures-of-other-rows.md)
+- [`9999-12-31` beside nanoseconds became infinity as a value](sql/far-date-became-infinity.md)
 - [One far date made a function fail for every row](sql/far-date-fails-other-rows.md)
 - [fill and a window function's own order were wrong](sql/fill-and-own-order.md)
 - [`fill` took minutes over a weekend of seconds](sql/fill-of-long-gap.md)
@@ -586,6 +622,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Open: a condition that the scan can't test does not guard one that it can](sql/guard-outside-the-scan.md)
 - [`HAVING` applied a key's expression twice](sql/having-applies-key-twice.md)
 - [The hidden column `_file` took the place of other names](sql/hidden-column-takes-a-name.md)
+- [An `UNPIVOT` rounded a volume to fit a `FLOAT` price](sql/integer-rounded-beside-a-float.md)
 - [`INTERVAL (x) HOUR` dropped a fraction](sql/interval-drops-fraction.md)
 - [A CTE on a join's right side decided its ties](sql/joined-cte-takes-over-ties.md)
 - [A joined `LIMIT` took rows of a later part of a union](sql/joined-limit-takes-later-part.md)
@@ -627,6 +664,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An expression failed on the rows before an OFFSET](sql/offset-feeds-nulls.md)
 - [Some zones were an hour off since the autumn of 2026](sql/old-zone-rules.md)
 - [Outer ASOF and range joins turned values into nulls](sql/outer-join-stale-nulls.md)
+- [A left join with a further test compares every pair](sql/outer-join-tests-every-pair.md)
 - [An excluded outlier wrapped a bound, and pruning lost rows](sql/outlier-wraps-bounds.md)
 - [Partials broke ties by the large table](sql/partials-ignore-join-order.md)
 - [A macro drew its random argument anew for each use](sql/pasted-draws.md)
@@ -649,12 +687,14 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A row with a null passed `NOT IN`](sql/row-in-list-ignores-null.md)
 - [Inside a row, a time or a number was compared as text](sql/rows-compare-times-as-text.md)
 - [A join or a filter lost the rows of a `LIMIT`](sql/rows-lost-after-limit.md)
+- [A running `mode` of values that rise and then fall took quadratic time](sql/running-mode-was-quadratic.md)
 - [One empty series of zoned times emptied the next ones](sql/series-of-instants.md)
 - [A query of many scans had no room beside its own fills](sql/series-refuses-itself.md)
 - [Ties went by value over a shared union](sql/shared-union-ties-go-by-value.md)
 - [Rows that a filter skipped changed those that it kept](sql/skipped-rows.md)
 - [Small gaps: ASOF limits, a function's name, eras and percentiles](sql/small-gaps-in-sql.md)
 - [A sum of floats varied with the type of a join's key](sql/small-key-makes-sums-vary.md)
+- [Some everyday aggregates run out of memory with room to spill](sql/some-aggregates-do-not-spill.md)
 - [A subquery's order was forgotten if its key was an interval](sql/sort-by-interval-is-forgotten.md)
 - [A sorted aggregate of many groups did not fit, and crashed its worker](sql/sorted-aggregates-do-not-fit.md)
 - [An aggregate ignored the order of a shared CTE](sql/sorted-cte-loses-order.md)
@@ -664,8 +704,10 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Small faults that sweeps of the engine found](sql/sweeps-of-the-engine.md)
 - [Text was cut to the date or time that it was compared with](sql/text-cut-in-comparisons.md)
 - [Ties went by the optimizer's order of joins](sql/third-table-takes-over-ties.md)
+- [A `TIME_NS` cut the timestamp that it met](sql/time-of-day-cut-a-timestamp.md)
 - [In a window, `arg_max(x, key, n)` took other rows among ties](sql/top-rows-of-a-frame-tie-by-chance.md)
 - [A correlated aggregate of no rows lost its row](sql/totals-of-no-rows.md)
+- [A union made a duration of the text `007`](sql/union-made-text-a-duration.md)
 - [`UNPIVOT` left out rows that were partly null, and failed over a full join](sql/unpivot-loses-rows.md)
 - [Several of the engine's shortcuts changed answers](sql/unsound-shortcuts.md)
 - [A window call's own ORDER BY shuffled ties](sql/window-calls-own-order.md)
@@ -695,6 +737,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The hour of a sum of spans was 8 for 80](postgres/hours-of-nanosecond-spans.md)
 - [A later cast gave a parameter its type](postgres/later-cast-typed-a-parameter.md)
 - [`current_user` was `duckdb` in long SQL](postgres/long-sql-changed-the-user.md)
+- [On the port, `coalesce` made 30 days of a month](postgres/month-became-30-days.md)
 - [`nullif` left an untyped parameter as text](postgres/nullif-left-text.md)
 - [A parameter was an integer, and then text](postgres/parameter-had-two-types.md)
 - [On the port, random() was drawn twice](postgres/postgres-draws-twice.md)
@@ -716,6 +759,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A removed user still logged in](postgres/removed-user-logged-in.md)
 - [A revoked certificate logged in](postgres/revoked-certificate-logged-in.md)
 - [A removed user's open sessions went on](postgres/session-outlived-its-password.md)
+- [A short sum of nanosecond spans was an hour off across a change of clocks](postgres/short-sum-of-spans-hid-a-day.md)
 - [`:start` undid `REPEATABLE READ`](postgres/start-undid-repeatable-read.md)
 - [Text of a NUMERIC or of JSON differed from PostgreSQL's](postgres/text-had-other-zeros.md)
 - [SQLAlchemy's `ts + interval` joined two texts](postgres/time-and-span-were-joined.md)

@@ -1,7 +1,7 @@
 # A pinned `changes_since` is refused once its versions expire
 
 **Found.** An independent tester (a model) pinned the changes across a re-sort. After an expiry the query was refused as `version_expired`, and with the
-origins stopped it was answered again.
+origins stopped it was answered again. The reverse happens too: a pin that was made after such an expiry is refused offline.
 
 **Cause.** `ListMoves` undoes a compaction by reading its inputs, unless they have expired. Then it compares by value, which needs chunks that the pin lacks.
 
