@@ -9,7 +9,6 @@
 #include "format/tree/rewrites.h"
 #include "mend/reencode.h"
 #include "publish/merge/merge_files.h"
-#include "publish/record/exported_files.h"
 #include "publish/rows/parts.h"
 #include "publish/rows/sort_order.h"
 

@@ -62,4 +62,9 @@ std::string FoldersAboveExport(const std::string& name, const Provenance& ancest
   return name.substr(0, end);
 }
 
+std::string FamilyOfCorrected(const Digest& id) {
+  constexpr size_t kDigits = 24;
+  return id.Hex().substr(0, kDigits);
+}
+
 }  // namespace lacuna::publish

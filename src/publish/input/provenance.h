@@ -62,4 +62,7 @@ Provenance MergedInto(const format::Footer& footer);
 // The folders in `name` that lie above the export which the file of that name came from.
 std::string FoldersAboveExport(const std::string& name, const Provenance& ancestors);
 
+// The family of an ancestor that gave an exported file no rows, but had some corrected by it.
+std::string FamilyOfCorrected(const Digest& id);
+
 }  // namespace lacuna::publish

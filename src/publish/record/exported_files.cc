@@ -95,11 +95,6 @@ bool LieInOtherPartitions(const std::string& one, const std::string& other) {
          rules::PlaceComparer({}).Contradicts(rules::Place::Of(*ours), rules::Place::Of(*theirs));
 }
 
-std::string FamilyOfCorrected(const Digest& id) {
-  constexpr size_t kDigits = 24;
-  return id.Hex().substr(0, kDigits);
-}
-
 Provenance AncestorsOf(const StagedFile& file) {
   if (file.parts.empty()) return {};
   const std::string above = FoldersAboveExport(file.entry.name, file.parts);

@@ -13,9 +13,6 @@
 
 namespace lacuna::publish {
 
-// The family of an ancestor that gave an exported file no rows, but had some corrected by it.
-std::string FamilyOfCorrected(const Digest& id);
-
 // The file's ancestors, with their names and places as this table would have them.
 Provenance AncestorsOf(const StagedFile& file);
 
