@@ -335,6 +335,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Copied folders at the same addresses deleted the original's objects](origins/copied-folders-deleted-objects.md)
 - [A copy of a folder of 0.4.0 deleted the original's objects](origins/copy-of-an-old-folder-deleted-objects.md)
 - [A copy of a tier took the running original's objects for its own](origins/copy-took-the-live-tiers-objects.md)
+- [A crowded tier that has lost a file refuses that table's commits after a join](origins/crowded-tier-with-a-lost-file.md)
 - [A batch that a crash cut short kept a dropped table](origins/cut-batch-kept-a-dropped-table.md)
 - [One cut link started a fight for votes](origins/cut-link-started-a-fight-for-votes.md)
 - [A publish hung if its connection died behind a proxy](origins/dead-connection-behind-proxy.md)

@@ -35,3 +35,7 @@ may be inside a merged file that the command has no leave to cut, and other move
 that overlaps none of the deleted ones takes the place of the first.
 
 **Test.** tests/e2e/publish/test_reloading_corrected_spans.py.
+
+**Made by the last repair, and open.** A third tester (a model) reloaded a day in two files, after an upsert of its first row and a re-sort. The file with only
+later rows goes before the other. It probably follows only a file that replaces the same one. The repair stays, since it mends more common orders. The test in
+tests/e2e/publish/test_open_places.py is expected to fail.

@@ -23,9 +23,11 @@ struct Spot {
   auto operator<=>(const Spot&) const = default;
 };
 
-// For moved rows in a file of their own: the published file that they stand in or for.
+// For moved rows in a file of their own: the file that they stand for if it has gone, and otherwise
+// the one that stores them.
 const std::string& OwnerOf(const ListedRows& listed, const Slice& slice) {
-  return listed.moves.homes()[slice.move->home];
+  return listed.HostOf(*slice.move) ? listed.files[slice.file].name
+                                    : listed.moves.homes()[slice.move->home];
 }
 
 // The exported files among which rows may move. It is given their slices in the table's order.
@@ -101,7 +103,6 @@ void LiveFiles::ShareOutSlices(const format::Root& root, bool keeps_folders) {
       const bool needs_folders =
           keeps_folders && (file.name + owner.native()).find('=') != std::string::npos;
       Path name = needs_folders ? Path(file.name).replace_filename(owner.filename()) : owner;
-      if (listed_.holders[slices.front().move->home]) names.insert(owner);
       while (!names.insert(name).second)
         name.replace_filename(std::format("{}-{}.parquet", name.stem().native(), files_.size()));
       file.name = name;

@@ -131,7 +131,7 @@ def test_repair_goes_round_an_origin_that_cannot_dial_the_holders(make_tier):
     head = ticks.append(files=300, rows=10)
     sick, _, *undialled, lost = cluster.origins
     machine = SickMachine(sick)
-    for origin in undialled:
+    for origin in (lost, *undialled):  # Or it might copy from `lost` while that still runs.
         machine.lose_route_to(origin)
     wait_for_head(cluster, head)
     lost.destroy()

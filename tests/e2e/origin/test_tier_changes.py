@@ -210,7 +210,8 @@ def test_an_origin_that_is_renamed_does_not_answer_for_its_old_seat(make_tier):
     old, new = renamed.address, renamed.address.replace("127.0.0.1", "localhost")
     renamed.restart(advertise=new)
     wait_until(lambda: new in tier_status(cluster), "the join")
-    assert f"whose `advertise` is {new}" in tier_status(cluster)[old]["problem"]
+    told = f"whose `advertise` is {new}"
+    wait_until(lambda: told in tier_status(cluster)[old].get("problem", ""), told)
     cluster.run("cluster", "forget", old)
     replaced.destroy()
     replaced.start()

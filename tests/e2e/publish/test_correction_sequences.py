@@ -208,8 +208,11 @@ def test_no_deleted_row_returns_and_no_other_is_lost(shared_cluster, tmp_path, s
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))
-def test_days_keep_each_row_once_and_in_order_through_every_kind_of_correction(desk, seed):
-    days = CorrectedDays(desk, seed)
+@pytest.mark.parametrize("rewrites_merged", [False, True])
+def test_days_keep_each_row_once_and_in_order_through_every_kind_of_correction(
+    desk, seed, rewrites_merged
+):
+    days = CorrectedDays(desk, seed, rewrites_merged)
     try:
         days.check()
         for _ in range(STEPS):

@@ -50,7 +50,7 @@ def test_a_row_that_a_rewrite_puts_into_a_neighbour_is_not_doubled(desk):
     desk.publish(desk.write("b.parquet", id=[7, 8], px=[1, 1]))
     correct(desk)
     desk.run("export @ ./out --where px=1")
-    assert pq.read_table(next(desk.folder.glob("out/*b.parquet")))["id"].to_pylist() == [7, 8]
+    assert pq.read_table(desk.folder / "out/b.parquet")["id"].to_pylist() == [7, 8]
     desk.refused(replacing(desk, "b.parquet", [7, 1]), "would be doubled")
 
 

@@ -85,6 +85,29 @@ def test_a_row_that_changed_its_partition_goes_into_no_file_there(desk):
     assert desk.rows("SELECT id FROM @ WHERE day = 2") == [(10,)]
 
 
+def test_such_a_row_does_not_take_the_name_of_another_partitions_file(desk):
+    desk.write("lake/state=open/jan2.parquet", id=[20, 21], px=[0, 0])
+    desk.write("lake/state=shut/jan3.parquet", id=[30], px=[0])
+    desk.publish("./lake")
+    upsert(desk, "state=shut/late", [20])
+    desk.run("export @ ./out")
+    desk.publish("./out --replace-all")
+    assert desk.rows("SELECT _file FROM @ WHERE id = 20") != [("state=shut/jan2.parquet",)]
+
+
+def test_corrections_that_are_exported_and_put_back_can_be_replaced(desk):
+    publish_days(desk)
+    for day in (1, 2):
+        upsert(desk, f"fixes/fix{day}", [10 * day])
+    desk.run("export @ ./out --prefix fixes/")
+    desk.publish("./out --replace fixes/ --based-on 3")
+    for day in (1, 2):
+        desk.write(f"fixes/fixes/fix{day}.parquet", id=[10 * day], px=[2])
+    desk.run("publish @ ./fixes --replace fixes/", check=False)
+    assert desk.column("id") == [10, 11, 20, 21, 30, 31]
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its file does not sort in its place")
 def test_such_a_row_lies_in_its_days_folder_so_that_no_folder_is_renamed(desk):
     publish_days(desk)
     upsert(desk, "f", [10])

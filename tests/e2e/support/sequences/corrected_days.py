@@ -19,7 +19,8 @@ def day_of(id):
 
 
 class CorrectedDays:
-    def __init__(self, desk, seed):
+    def __init__(self, desk, seed, rewrites_merged):
+        self.rewrites_merged = rewrites_merged
         self.desk, self.random = desk, random.Random(seed)
         self.serials = itertools.count(1)
         self.prices = dict.fromkeys(range(DAYS * HOURS * ROWS), 0)
@@ -155,6 +156,7 @@ class CorrectedDays:
     def step(self):
         steps = {self.upsert: 4, self.replace: 5, self.reload: 4, self.rewrite_exported: 2}
         steps |= {self.replace_end: 1.5, self.compact: 1.5, self.rollback: 0.5}
-        steps |= {self.rewrite_merged: 3 * self.keeps_order}
+        if self.rewrites_merged:
+            steps |= {self.rewrite_merged: 3 * self.keeps_order}
         self.random.choices(list(steps), list(steps.values()))[0]()
         self.check()
