@@ -193,6 +193,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`check` missed a NaT in a file that had been written again](exports/check-misses-rewritten-nat.md)
 - [An export put corrected rows into another day's file](exports/corrected-rows-in-a-strangers-file.md)
 - [A correction that was exported alone went beside the row that it corrects](exports/correction-exported-alone.md)
+- [After a table took its own export, replacing a correction doubled its rows](exports/emptied-correction-keeps-its-name.md)
 - [An export copied files that other readers misread](exports/export-copies-misread-types.md)
 - [An export did not read as its version](exports/export-differs.md)
 - [A copy took a corrected hour beside the old one](exports/export-doubles-corrected-hour.md)

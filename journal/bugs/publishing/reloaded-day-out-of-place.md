@@ -39,3 +39,5 @@ that overlaps none of the deleted ones takes the place of the first.
 **Made by the last repair, and open.** A third tester (a model) reloaded a day in two files, after an upsert of its first row and a re-sort. The file with only
 later rows goes before the other. It probably follows only a file that replaces the same one. The repair stays, since it mends more common orders. The test in
 tests/e2e/publish/test_open_places.py is expected to fail.
+
+A plain compaction does the same. In a table without times, such a day's first file can also go last. Both were right before these repairs, and wrong in 0.4.0.

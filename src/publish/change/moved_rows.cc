@@ -7,9 +7,11 @@
 
 #include "base/text.h"
 #include "format/columns/partition.h"
+#include "publish/change/carrier.h"
 #include "publish/change/folder_removals.h"
 #include "publish/change/moved_keys.h"
 #include "publish/columns/passed_names.h"
+#include "publish/input/provenance.h"
 #include "publish/record/left_out.h"
 #include "publish/record/stand_ins.h"
 
@@ -319,6 +321,29 @@ Status CheckNoneWasRenamed(Table& table, const format::Root& draft, const Change
   return {};
 }
 
+// An export writes corrected rows among the others, and their correction as an empty file. That has
+// the name now, and no record leads from it to those rows.
+Status CheckIsNoEmptiedCorrection(Table& table, const format::Root& draft, const Change& change,
+                                  const Removal& term, Problems& problems) {
+  LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&term.name, 1}));
+  const std::optional<format::NamedFile>& file = found.front();
+  if (!file || file->entry.name != term.name || file->entry.live_rows() > 0) return {};
+  const auto is_same = [&](const StagedFile& given) { return given.published_id() == file->id; };
+  if (std::ranges::any_of(change.files, is_same)) return {};
+  const auto footers = table.Footers({&file->entry, 1});
+  // Whoever gives up a lost file must be able to.
+  if (!footers.ok()) return UnlessLost(footers.error());
+  const auto is_share = [](const Ancestor& ancestor) { return ancestor.share.lists_all; };
+  if (std::ranges::none_of(ProvenanceOf(*footers->front()), is_share)) return {};
+  problems.Check(term.AsTyped(),
+                 Fail(Code::kConflict, Reason::kRowsInDoubt,
+                      "an export wrote its rows into the files that they corrected, where they "
+                      "would stay. Change them with --upsert-by, or take them out with "
+                      "--delete-keys. To leave them: `{}`",
+                      Leaving(change).Text()));
+  return {};
+}
+
 // A rewrite may give its folders to --remove, which passes over the files of upserts.
 Status CheckRewrittenFoldersAreWhole(Table& table, const format::Root& draft,
                                      const Change& change) {
@@ -415,7 +440,10 @@ Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Chang
   const std::set<Published> none;
   for (const auto& [term, replaces] : change.terms) {
     if (!replaces && change.leaves_moved_rows) continue;
-    const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
+    const Removal typed{.name = term, .is_replaced = replaces};
+    const std::string subject = typed.AsTyped();
+    if (!term.ends_with('/'))
+      LACUNA_TRY(CheckIsNoEmptiedCorrection(table, draft, change, typed, problems));
     LACUNA_ASSIGN(const Outputs outputs, OutputsOf(contents, term, replaces ? given : none));
     LACUNA_ASSIGN(
         const Holders successors,

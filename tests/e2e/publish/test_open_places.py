@@ -106,3 +106,20 @@ def test_a_late_file_follows_the_rest_of_its_corrected_and_sorted_day(desk):
     write("again/d1/p1.parquet", [18])
     desk.publish("./again --delete-where 'id >= 10 AND id < 20'")
     assert desk.column("id") == [10, 11, 12, 18, 20, 21, 22, 30, 31, 32]
+
+
+@fails("no time and no corrected key tells that file's place")
+def test_the_first_file_of_a_corrected_and_merged_day_stays_first(desk):
+    def write(name, ids, px):
+        return desk.write(name, id=ids, px=[px] * len(ids))
+
+    for day in (1, 2, 3):
+        write(f"lake/d{day}/a.parquet", [10 * day, 10 * day + 1, 10 * day + 2], 0)
+    desk.publish("./lake")
+    write("fixes/d4/a.parquet", [32, 40, 41], 1)
+    desk.publish("./fixes --upsert-by id")
+    desk.run("compact @")
+    write("again/d3/r0.parquet", [30], 2)
+    write("again/d3/r1.parquet", [31, 32], 2)
+    desk.publish("./again --delete-where 'id >= 30 AND id < 40'")
+    assert desk.column("id")[6:] == [30, 31, 32, 40, 41]

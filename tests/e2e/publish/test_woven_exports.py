@@ -129,3 +129,27 @@ def test_an_export_of_a_wholly_corrected_day_may_take_its_place(desk):
     (desk.folder / "old.txt").write_text(desk.run("files @ --names --where id>=20").stdout)
     done = desk.run("publish @ ./out --replace-list ./old.txt --based-on 2", check=False)
     assert "rows_in_doubt" not in done.stderr
+
+
+def take_own_export(desk, ids):
+    publish_days(desk)
+    upsert(desk, "fix", ids)
+    desk.run("export @ ./out")
+    desk.publish("./out --replace-all")
+    return desk.write("fix.parquet", id=ids, px=[2] * len(ids))
+
+
+def test_a_correction_that_an_export_has_emptied_still_stands_for_its_rows(desk):
+    newer = take_own_export(desk, [20])
+    for change in (f"{newer} --replace fix.parquet", "--remove fix.parquet"):
+        desk.refused(f"publish @ {change}", "an export wrote its rows")
+    desk.publish(f"{desk.write('newer.parquet', id=[20], px=[2])} --upsert-by id")
+    desk.publish("--remove fix.parquet --leave-moved-rows")
+    assert desk.rows("FROM @ WHERE id // 10 = 2") == [(20, 2), (21, 0)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rest looks like any other file")
+def test_so_does_one_of_which_it_left_the_new_keys(desk):
+    newer = take_own_export(desk, [20, 40])
+    desk.run(f"publish @ {newer} --replace fix.parquet", check=False)
+    assert desk.column("id").count(20) == 1
