@@ -153,3 +153,27 @@ def test_so_does_one_of_which_it_left_the_new_keys(desk):
     newer = take_own_export(desk, [20, 40])
     desk.run(f"publish @ {newer} --replace fix.parquet", check=False)
     assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its first export marks it")
+def test_so_does_one_that_was_exported_twice(desk):
+    newer = take_own_export(desk, [20])
+    desk.run("export @ ./again")
+    desk.publish("./again --replace-all")
+    desk.run(f"publish @ {newer} --replace fix.parquet", check=False)
+    assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the check looks at that file alone")
+def test_it_may_leave_with_the_day_that_it_corrected(desk):
+    take_own_export(desk, [20])
+    desk.publish("--remove d2/ --remove fix.parquet")
+    assert desk.column("id") == [10, 11, 30, 31]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first refusal hides the second")
+def test_its_refusal_does_not_hide_a_later_correction(desk):
+    take_own_export(desk, [20])
+    desk.publish(f"{desk.write('later.parquet', id=[21], px=[3])} --upsert-by id")
+    done = desk.run("publish @ --remove d2/ --remove fix.parquet", check=False)
+    assert "later.parquet" in done.stderr
