@@ -63,6 +63,7 @@ Result<Names> NamesOfMachine() {
 Result<std::string> BirthOf(const Path& folder) {
   struct statx info{};
   if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME | STATX_INO, &info) != 0) {
+    if (errno == ENOENT) return std::string("unborn");  // Its FileSystem is not the kernel's.
     return Fail(Code::kIo, Reason::kDiskError, "can't examine {}: {}", folder.string(),
                 std::generic_category().message(errno));
   }
