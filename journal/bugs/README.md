@@ -325,6 +325,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A staged commit blamed the origins for an archived object](origins/archived-stage-called-missing.md)
 - [One bad byte in one ledger failed queries and stopped repair](origins/bad-ledger-record.md)
 - [One bad sector stopped an origin at its start](origins/bad-sector-stopped-an-origin.md)
+- [An origin with a bucket did not open on the simulated disk](origins/birth-of-a-simulated-folder.md)
 - [A recovery parsed the whole catalog again after every lost race](origins/catalog-parsed-again.md)
 - [The checker's own gate caused outages of the bucket](origins/checkers-gate-starved.md)
 - [An expiry left a staged file with one copy](origins/claim-leased-one-copy.md)
