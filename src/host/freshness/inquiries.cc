@@ -1,5 +1,6 @@
 #include "host/freshness/inquiries.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/text.h"
@@ -115,11 +116,10 @@ bool Inquiries::StaySilent(Duration patience, const std::function<bool()>& is_st
     asking = false;
   });
   while (asking && is_stuck()) {
-    // Peers may complete a fetch alone, so they have a wait of their own.
+    // Peers may complete a fetch alone, so they have a wait of their own, which each piece renews.
     const fill::FillCounters fills = filler_.counters();
-    if (fills.last_from_peer > began - kConfirmTimeout) break;
-    if (Clock::now() >= began + (fills.peers_connected > 0 ? kConfirmTimeout : patience))
-      return true;
+    const Deadline first_limit = began + (fills.peers_connected > 0 ? kConfirmTimeout : patience);
+    if (Clock::now() >= std::max(first_limit, fills.last_from_peer + kConfirmTimeout)) return true;
     if (!SleepFor(kLookInterval, stop)) break;
   }
   return false;

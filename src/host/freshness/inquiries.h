@@ -51,8 +51,8 @@ class Inquiries {
   // Fails as a fetch would if no origin can be reached.
   Status CheckOnline(const std::stop_token& stop);
   // Whether no origin answers for that long, while a fetch `is_stuck`. It returns as soon as either
-  // is untrue, or the origins refuse connections, which a fetch finds out for itself. It is false
-  // while peers deliver.
+  // is untrue, or the origins refuse connections, which a fetch finds out for itself. It goes on
+  // waiting while peers deliver.
   bool StaySilent(Duration patience, const std::function<bool()>& is_stuck,
                   const std::stop_token& stop);
   // Stops `fetch` in that case, unless the result has ended. A quick fetch costs no question.

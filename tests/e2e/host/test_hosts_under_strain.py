@@ -190,16 +190,8 @@ def test_a_named_version_waits_for_silent_origins_only_once(make_cluster, tmp_pa
     assert host.rows("SELECT y FROM t", at="p") == [[8], [1], [8], [2]]
 
 
-@pytest.mark.release_only
-def test_a_slow_peer_completes_a_named_version_while_the_origin_is_silent(make_cluster, tmp_path):
-    cluster = make_cluster(hosts=2, follow=False, site="x", peer_upload_rate="200K")
-    host, peer = cluster.hosts
-    (lake := tmp_path / "lake").mkdir()
-    for n in range(10):
-        data = pa.table({"a": np.random.default_rng(n).integers(1, 99_999, 2000)})
-        pq.write_table(data, lake / f"{n}.parquet", row_group_size=4)
-    token = cluster.publish("t", lake, "--keep-encoding")
-    rows, probes = peer.rows(SUM, at=token), itertools.count()
+def fetch_from_peer(cluster, host, peer):
+    probes = itertools.count()
 
     def peer_is_known():
         table = f"probe{next(probes)}"
@@ -210,5 +202,31 @@ def test_a_slow_peer_completes_a_named_version_while_the_origin_is_silent(make_c
         return host.status()["chunk_bytes_from_peers"]
 
     wait_until(peer_is_known, "the site's index to have what the peer holds")
+
+
+@pytest.mark.release_only
+def test_a_slow_peer_completes_a_named_version_while_the_origin_is_silent(make_cluster, tmp_path):
+    cluster = make_cluster(hosts=2, follow=False, site="x", peer_upload_rate="200K")
+    host, peer = cluster.hosts
+    (lake := tmp_path / "lake").mkdir()
+    for n in range(10):
+        data = pa.table({"a": np.random.default_rng(n).integers(1, 99_999, 2000)})
+        pq.write_table(data, lake / f"{n}.parquet", row_group_size=4)
+    token = cluster.publish("t", lake, "--keep-encoding")
+    rows = peer.rows(SUM, at=token)
+    fetch_from_peer(cluster, host, peer)
     cluster.origin.pause()
     assert host.rows(SUM, at=token) == rows
+
+
+def test_a_peer_that_has_gone_silent_does_not_hold_up_a_refusal(make_cluster, tmp_path):
+    cluster = make_cluster(hosts=2, follow=False, site="x")
+    host, peer = cluster.hosts
+    token = cluster.publish("t", write(tmp_path / "t.parquet", x=[1, 9], y=[8, 1]))
+    host.rows("SELECT x FROM t", at=token)
+    fetch_from_peer(cluster, host, peer)
+    cluster.origin.pause()
+    peer.pause()
+    reply = host.query("FROM t", at=token)
+    assert refusal(reply) == ("missing", "origins_unreachable")
+    assert "none answered in" in str(reply)  # As above, and not after the fetch's own limit.
