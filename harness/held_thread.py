@@ -7,6 +7,8 @@ import struct
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from harness.program import wait_until
+
 _DETACH, _SYSCALL, _SEIZE, _INTERRUPT, _GET_SYSCALL_INFO = 17, 24, 0x4206, 0x4207, 0x420E
 _MARK_SYSCALL_STOPS = 1
 _AT_ENTRY, _AT_EXIT = 1, 2
@@ -19,20 +21,35 @@ def _ptrace(request: int, thread: int, address: int = 0, data: int = 0) -> None:
         raise OSError(ctypes.get_errno(), "ptrace")
 
 
-def _is_socket(pid: int, descriptor: int) -> bool:
+def _target(pid: int, descriptor: int) -> str:
     with contextlib.suppress(OSError):
-        return str(Path(f"/proc/{pid}/fd/{descriptor}").readlink()).startswith("socket:")
-    return False
+        return str(Path(f"/proc/{pid}/fd/{descriptor}").readlink())
+    return ""
 
 
-def threads_waiting_on_sockets(pid: int) -> list[int]:
+def _threads_waiting_on_pairs(pid: int) -> list[int]:
+    # A socket of a pair is listed without a path, and one that was accepted has its listener's.
+    listed = map(str.split, Path(f"/proc/{pid}/net/unix").read_text().splitlines())
+    pairs = {f"socket:[{fields[-1]}]" for fields in listed if len(fields) == 7}
     found = []
     for task in Path(f"/proc/{pid}/task").iterdir():
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             call = (task / "syscall").read_text().split()
-            if len(call) > 3 and _is_socket(pid, int(call[1], 16)):
+            if len(call) > 3 and _target(pid, int(call[1], 16)) in pairs:
                 found.append(int(task.name))
     return found
+
+
+def thread_waiting_on_pair(pid: int) -> int:
+    """The one thread that waits on a socket pair, such as a daemon has with each worker."""
+    found: list[int] = []
+
+    def look() -> bool:
+        found[:] = _threads_waiting_on_pairs(pid)
+        return len(found) == 1
+
+    wait_until(look, "one thread to wait on a socket pair")
+    return found[0]
 
 
 @contextlib.contextmanager
@@ -48,7 +65,7 @@ def traced(pid: int, thread: int) -> Iterator[Callable[[int], None]]:
             _ptrace(_GET_SYSCALL_INFO, thread, len(info), ctypes.addressof(info))
             place, result, first_argument = struct.unpack_from("B23xqQ", info.raw)
             if place == _AT_ENTRY:
-                on_socket = _is_socket(pid, first_argument)
+                on_socket = _target(pid, first_argument).startswith("socket:")
             elif place == _AT_EXIT and on_socket and result >= size:
                 return
 

@@ -17,7 +17,7 @@ import pytest
 
 from harness import memory
 from harness.commits import Committer
-from harness.held_thread import threads_waiting_on_sockets, traced
+from harness.held_thread import thread_waiting_on_pair, traced
 from harness.host_client import HostConnection
 from harness.program import wait_until
 from support.hosts import SUM, numbers, publish, sum_of
@@ -315,23 +315,28 @@ def test_what_earlier_queries_left_in_a_worker_refuses_no_query_that_fits(make_c
 @pytest.mark.release_only
 def test_rows_that_a_worker_sent_before_it_was_killed_for_memory_begin_no_answer(make_cluster):
     host = make_cluster(memory_limit="520M", threads=1).host
-    # It holds 250 MB until its last row, and each rival holds 150 MB for good.
+    # It holds 150 MB until its last row.
     sql = "FROM range(1_000_000) t(i) WHERE i < 0 OR i IN (FROM range(6_000_000))"
-    rival = "SELECT levenshtein(repeat('a', 8_000_000), repeat('b', 8_000_000))"
+    # It takes 360 MB for good, but only once its answer has begun. So the host spares it, whichever
+    # of the two is larger.
+    text = "repeat('a', 20_000_000 + range)"
+    rival = (
+        f"FROM range(2_000_000) UNION ALL SELECT levenshtein({text}, 'b' || {text}) FROM range(1)"
+    )
     children = memory.children(host.pid)
     (worker,) = (pid for pid in children if "worker" in Path(f"/proc/{pid}/comm").read_text())
     os.kill(worker, signal.SIGSTOP)
     with contextlib.closing(start(host, sql, format="csv")) as reader:
         assert worker_of(host) == worker
-        wait_until(lambda: threads_waiting_on_sockets(host.pid), "the query's thread to listen")
-        (listener,) = threads_waiting_on_sockets(host.pid)
-        with traced(host.pid, listener) as run_until_moved:
+        with traced(host.pid, thread_waiting_on_pair(host.pid)) as run_until_moved:
             os.kill(worker, signal.SIGCONT)
             run_until_moved(16_000)  # Only rows are that long.
-            with contextlib.closing(start(host, rival)), contextlib.closing(start(host, rival)):
-                wait_until(lambda: has_ended(worker), "the largest worker to be killed")
+            with contextlib.closing(start(host, rival, format="csv")) as growing:
+                growing.getresponse().read(10**7)
+                wait_until(lambda: has_ended(worker), "the worker to be killed")
         _, *rows = reader.getresponse().read().split()
     assert sorted(map(int, rows)) == list(range(1_000_000))
+    assert host.status()["queries"]["restarted"] == 1
 
 
 @pytest.mark.release_only
