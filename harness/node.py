@@ -176,9 +176,12 @@ class Node:
         """Runs a command with this node's config."""
         return run(*arguments, config=self.config, **options)
 
+    def log_since_start(self) -> str:
+        return self.log.read_bytes()[self._earlier_log_bytes :].decode(errors="replace")
+
     def misses(self, other: "Node") -> bool:
         """Whether this origin counts the other as down, by what it has logged since its start."""
-        log = self.log.read_bytes()[self._earlier_log_bytes :].decode(errors="replace")
+        log = self.log_since_start()
         subject = f'"origin {other.address}'
         return log.rfind(f'{subject} does not answer"') > log.rfind(f'{subject} answers again"')
 

@@ -60,7 +60,8 @@ class Copies {
   Result<net::CensusReply> Census(const std::string& table, const std::vector<BlobId>& blobs,
                                   bool afresh = false);
 
-  // Whether no more than that room is left.
+  // Whether no more than that room is left. It goes by BlobStore::usage(), so just after a start it
+  // may see room that is not there.
   bool IsCrowded() const;
 
   // This origin's part in those.

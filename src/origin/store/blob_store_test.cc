@@ -109,6 +109,14 @@ TEST_F(BlobStoreTest, UploadsThatBeginTogetherAreNotPromisedTheSameRoom) {
   }
 }
 
+TEST_F(BlobStoreTest, CompleteUsageHasWhatAnEarlierProcessStored) {
+  ASSERT_OK(Put(file_.bytes));
+  store_.reset();
+  store_ = *BlobStore::Open(PosixFileSystem(), scratch_.path());
+  ASSERT_OK(store_->CompleteUsage());
+  EXPECT_EQ(store_->usage().bytes, file_.bytes.size());
+}
+
 TEST_F(BlobStoreTest, ASecondProcessIsRefusedTheFolder) {
   EXPECT_EQ(BlobStore::Open(PosixFileSystem(), scratch_.path()).error().reason,
             Reason::kFolderInUse);

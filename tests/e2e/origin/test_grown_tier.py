@@ -4,12 +4,14 @@ import contextlib
 import re
 import sqlite3
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from harness.commits import Committer
 from harness.large_tables import xxh3
 from harness.program import wait_until
+from harness.sick_machine import SickMachine
 from harness.tier import blob_paths, holders, tier_status, wait_settled
 from support.tiers import add_origin, replace_catalog, start_all, wait_for_head
 
@@ -31,17 +33,16 @@ def upgrade(cluster, head):
     for origin in cluster.origins:
         origin.stop()
         record_as_0_4_0_did(origin)
-    logged = {origin.name: origin.log.stat().st_size for origin in cluster.origins}
     replace_catalog(cluster)
     start_all(cluster.origins)
     wait_for_head(cluster, head)
 
     def has_heard(origin):
-        log = origin.log.read_bytes()[logged[origin.name] :]
-        said = re.findall(rb"origin (\S+) has its share", log)
+        said = re.findall(r"origin (\S+) has its share", origin.log_since_start())
         return len(set(said)) == len(cluster.origins) - 1
 
     wait_until(lambda: all(map(has_heard, cluster.origins)), "the origins to hear of each other")
+    wait_settled(cluster)  # A stand-in may notice only at its start that a copy is surplus.
 
 
 def publish_large_table(cluster, ticks, *flags):
@@ -172,11 +173,28 @@ def test_an_old_head_leaves_crowded_origins_their_room_for_publishes(make_tier):
     cluster.publish("t", ticks.new_file())
 
 
+@pytest.mark.release_only
+def test_an_origin_that_has_yet_to_count_its_copies_keeps_its_room(make_tier):
+    cluster, ticks = make_tier(4, capacity="1M")
+    upgrade(cluster, publish_large_table(cluster, ticks))
+    before = holders(cluster.origins, "*.file")
+    *others, last, down = cluster.origins
+    down.stop()
+    for origin in others:
+        origin.restart()
+    line = ("publish", "t", ticks.new_file())
+    with ThreadPoolExecutor() as pool, SickMachine(last).disk("lists-nothing"):
+        publish = pool.submit(cluster.run, *line, check=False)
+        wait([publish], timeout=5)  # A large disk takes that long to list.
+    assert "keep their last 10% of room" in publish.result().stderr
+    assert before.items() <= holders(cluster.origins, "*.file").items()
+
+
 def test_an_origin_with_surplus_copies_has_its_share_all_the_same(make_tier):
     cluster, ticks = make_tier(5, repair_rate="1K")
     grow_an_old_lone_origin(cluster, ticks)
     said = f"origin {cluster.origin.address} has its share"
-    wait_until(lambda: said in cluster.origins[1].log.read_text().rpartition(" on port ")[2], said)
+    wait_until(lambda: said in cluster.origins[1].log_since_start(), said)
     assert tier_status(cluster)[cluster.origin.address]["surplus_copies"] > 0
 
 
