@@ -129,10 +129,15 @@ def test_voters_that_hang_hold_a_command_no_longer_than_it_would_wait(make_tier)
 def test_repair_goes_round_an_origin_that_cannot_dial_the_holders(make_tier):
     cluster, ticks = make_tier(5, repair_after="3s")
     head = ticks.append(files=300, rows=10)
-    sick, _, *undialled, lost = cluster.origins
+    sick, near, *undialled, lost = cluster.origins
     machine = SickMachine(sick)
-    for origin in (lost, *undialled):  # Or it might copy from `lost` while that still runs.
+    near.restart(repair_after="1h")  # It must copy nothing while the others restart.
+    wait_for_head(cluster, head)  # After a start, that takes most origins.
+    wait_settled(cluster)
+    kill_all([lost, *undialled])  # Or `sick` would copy the first one's share from the others.
+    for origin in (lost, *undialled):
         machine.lose_route_to(origin)
+    near.restart(repair_after="3s")
     wait_for_head(cluster, head)
     lost.destroy()
 
