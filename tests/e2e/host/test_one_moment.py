@@ -77,11 +77,14 @@ def test_a_table_that_changes_all_the_time_does_not_starve_a_late_one(cluster, p
 
 
 def test_a_snapshot_is_of_one_moment(cluster, pair):
+    staged = [pair.stage() for _ in range(4)]  # The head check waits only so long.
     with relay_for(cluster) as relay:
-        relay.spoil["heads"] = lambda reply: pair.commit() and reply
+        relay.spoil["heads"] = lambda reply: pair.commit(staged.pop(0)) and reply
         host = lacuna.connect(cluster.host.config)
         for tables in ((), ("trades", "quotes")):
+            left = len(staged)
             snapshot = host.snapshot(*tables)
+            assert len(staged) < left
             [row] = snapshot.sql(BOTH.format("quotes") + " AS q").to_arrow().to_pylist()
             assert len(set(row.values())) == 1
 
