@@ -32,6 +32,15 @@ xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
 xxh3.restype = ctypes.c_uint64
 
 
+def owners(origins: list[Node], digest: bytes) -> list[Node]:
+    """Of a file in a tier without labels, in the order in which it is passed on."""
+
+    def draw(origin: Node) -> int:
+        return int(xxh3(digest, len(digest), xxh3(origin.address.encode(), len(origin.address), 0)))
+
+    return sorted(origins, key=draw, reverse=True)[:COPIES]
+
+
 class _Item(NamedTuple):
     position: int  # Of its first file.
     files: int
@@ -48,7 +57,6 @@ class LargeTable:
     def __init__(self, cluster: Cluster, committer: Committer, name: str, rows: int = 1) -> None:
         self.name = name
         self._cluster, self._committer, self._rows = cluster, committer, rows
-        self._seeds = [xxh3(o.address.encode(), len(o.address), 0) for o in cluster.origins]
         self._sealed = self._seal()
         self._footer_size = 8 + int.from_bytes(self._sealed[-8:-4], "little")
         self._files_made = 0
@@ -94,8 +102,7 @@ class LargeTable:
         return next(p for o in self._cluster.origins for p in o.data.glob(pattern)).read_bytes()
 
     def _owners(self, digest: bytes) -> list[Node]:
-        draws = [xxh3(digest, len(digest), seed) for seed in self._seeds]
-        return [self._cluster.origins[draws.index(draw)] for draw in sorted(draws)[-COPIES:]]
+        return owners(self._cluster.origins, digest)
 
     def _paths(self, digest: bytes, kind: str) -> list[Path]:
         return [o.data / f"blobs/{self.name}/{digest.hex()}.{kind}" for o in self._owners(digest)]

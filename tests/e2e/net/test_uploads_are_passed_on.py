@@ -1,15 +1,18 @@
 """A file goes to the first origin once and is passed on, whatever happens at each link."""
 
 import contextlib
+import secrets
 import signal
+import threading
 import zlib
 from collections import defaultdict
 
 import pytest
 
+from harness.large_tables import owners
 from harness.program import wait_until
 from harness.tier import OriginConnection, blob_paths, metric, tls_context
-from support.chain_gates import at_link, gated
+from support.chain_gates import at_link, crawl_into, gated
 from support.publishing import listing, start
 from support.tier_table import SQL, Ticks
 from support.tiers import ask_head
@@ -23,9 +26,22 @@ class Tier:
         self.cluster, self.gates = cluster, gates
         self.ticks = Ticks(cluster, folder)
 
+    def owners(self, path, elsewhere):
+        """The gates of the file's chain. A publish to another cluster tells the file's id."""
+        table = f"t{secrets.token_hex(8)}"
+        elsewhere.publish(table, path, "--keep-encoding")
+        (stored,) = blob_paths(elsewhere.origin, "*.file", table)
+        chain = owners(self.cluster.origins, bytes.fromhex(stored.stem))
+        return [next(gate for gate in self.gates if gate.origin is origin) for origin in chain]
+
     def publish(self, path, fault=None, encoding="--keep-encoding"):
         """Returns its notes. `fault(chain)` runs while all three origins have a part of the file."""
-        failures = []
+        failures, first, done = [], threading.Lock(), threading.Event()
+
+        def hold(gate, client):
+            """No upload gets further, not even that of a stand-in whose trial had begun."""
+            if client is None:
+                interrupt(gate) if first.acquire(blocking=False) else done.wait()
 
         def interrupt(head):
             for gate in self.gates:  # Or a stand-in would overtake the first origin.
@@ -38,12 +54,14 @@ class Tier:
             except Exception as failure:
                 failures.append(failure)
             finally:
+                done.set()
                 for gate in self.gates:
                     gate.takes_uploads.set()
 
         if fault:
             self.sent_before = {gate: self.sent(gate) for gate in self.gates}
-            at_link(self.gates, 0, interrupt)
+            for gate in self.gates:
+                gate.on_midway = hold
         process = start(self.cluster, "publish", "ticks", path, encoding)
         token, notes = process.communicate(timeout=120)
         assert process.returncode == 0 and not failures, (notes, failures)
@@ -125,18 +143,14 @@ def test_every_command_sends_a_file_once(make_tier, tmp_path):
 
 @pytest.mark.parametrize("link", LINKS)
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_an_origin_that_stops_midway_is_replaced_and_named(make_tier, fault, link):
+def test_an_origin_that_stops_midway_is_replaced_and_named(make_tier, shared_cluster, fault, link):
     tier = make_tier()
-    victims = []
-
-    def stop(chain):
-        victims.append(chain[link])
-        getattr(chain[link].origin, fault)()
-
-    notes = tier.publish(tier.ticks.new_file(ROWS), stop)
-    assert names(notes, victims[0])
-    tier.assert_three_sound_copies(without=victims)
-    victims[0].origin.kill()
+    path = tier.ticks.new_file(ROWS)
+    victim = tier.owners(path, shared_cluster)[link]
+    notes = tier.publish(path, lambda chain: getattr(victim.origin, fault)())
+    assert names(notes, victim), notes
+    tier.assert_three_sound_copies(without=[victim])
+    victim.origin.kill()
     tier.assert_answers()
 
 
@@ -156,12 +170,13 @@ def test_a_reencoded_file_is_sent_again_when_its_first_origin_dies(make_tier):
 
 
 @pytest.mark.parametrize("link", LINKS)
-def test_a_slow_link_is_replaced(make_tier, link):
+def test_a_slow_link_is_replaced(make_tier, shared_cluster, link):
     """At that pace the file would take a minute."""
     tier = make_tier()
-    at_link(tier.gates, link, lambda gate: "crawl")
-    notes = tier.publish(tier.ticks.new_file(ROWS))
-    slow = next(gate for gate in tier.gates if f"{gate.address}: it is slow" in notes)
+    path = tier.ticks.new_file(ROWS)
+    slow = tier.owners(path, shared_cluster)[link]
+    crawl_into(tier.gates, slow)
+    assert f"{slow.address}: it is slow" in tier.publish(path)
     wait_until(lambda: metric(slow.origin, "slow") == 1, "the origin to hear of it")
     assert "a recent publish went round it" in tier.cluster.run("cluster", "status").stdout
     tier.assert_three_sound_copies()
@@ -185,12 +200,10 @@ def test_damage_at_any_link_reaches_no_copy(make_tier, origins):
     tier.assert_answers()
 
 
-def test_an_origin_with_a_full_disk_is_replaced_and_named_at_any_link(make_tier):
+def test_an_origin_with_a_full_disk_is_replaced_and_named_at_any_link(make_tier, shared_cluster):
     tier = make_tier()
     path = tier.ticks.new_file(ROWS)
-    order = []
-    tier.publish(path, order.extend)
-    for link, gate in enumerate(order):
+    for link, gate in enumerate(tier.owners(path, shared_cluster)):
         gate.origin.restart(disk_reserve="1000TB")
         # The same file has the same owners in any table.
         notes = tier.cluster.run("publish", f"t{link}", path, "--keep-encoding").stderr

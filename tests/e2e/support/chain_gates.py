@@ -6,6 +6,7 @@ import itertools
 import socket
 import threading
 import time
+from pathlib import Path
 
 from support.tiers import start_all
 
@@ -18,13 +19,14 @@ CRAWL_BYTES_PER_S = 100_000
 class Gate:
     """Takes over the origin's address. TLS passes through it.
 
-    `on_midway(gate, inward)` runs once for each transfer, which waits for it. It may return "crawl"
-    or "flip", to slow the rest or to change one bit of it.
+    `on_midway(gate, client)` runs once for each transfer, which waits for it. `client` is the socket
+    of the node that fetches the file from this origin, or None if the file is sent to it. It may
+    return "crawl" or "flip", to slow the rest or to change one bit of it.
     """
 
     def __init__(self, origin):
         self.origin = origin
-        self.on_midway = lambda gate, inward: None
+        self.on_midway = lambda gate, client: None
         self.inward_bytes = 0
         self.takes_uploads = threading.Event()  # While it is clear, new ones wait at their start.
         self.takes_uploads.set()
@@ -63,7 +65,7 @@ class Gate:
                 if inward and passed < BEGUN_BYTES <= passed + len(data):
                     self.takes_uploads.wait()
                 if passed < MIDWAY_BYTES <= passed + len(data):
-                    fate = self.on_midway(self, inward)
+                    fate = self.on_midway(self, None if inward else sink)
                     data[-1] ^= fate == "flip"
                 if fate == "crawl":
                     time.sleep(len(data) / CRAWL_BYTES_PER_S)
@@ -72,6 +74,17 @@ class Gate:
                 sink.sendall(data)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
+
+    def is_at_the_end_of(self, connection):
+        """Whether this origin made a connection that some gate has accepted."""
+        ports = [f":{end[1]:04X}" for end in (connection.getpeername(), connection.getsockname())]
+        rows = map(str.split, Path("/proc/self/net/tcp").read_text().splitlines())
+        sockets = {f"socket:[{row[9]}]" for row in rows if [row[1][-5:], row[2][-5:]] == ports}
+        for descriptor in Path(f"/proc/{self.origin.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if str(descriptor.readlink()) in sockets:
+                    return True
+        return False
 
     def arriving(self):
         """The file that is on its way to this origin's disk, once it has some bytes."""
@@ -93,8 +106,20 @@ def gated(origins):
 def at_link(gates, link, action):
     """Runs `action(gate)` midway through the transfer on this link: 0 is the publisher's.
 
-    A transfer gets there only after the one that feeds it, so the order tells the links apart.
+    A transfer gets there only after the one that feeds it, so the order tells the links apart. On a
+    busy machine, the trial of a stand-in may count as a link.
     """
     transfers = itertools.count()
     for gate in gates:
-        gate.on_midway = lambda gate, inward: action(gate) if next(transfers) == link else None
+        gate.on_midway = lambda gate, client: action(gate) if next(transfers) == link else None
+
+
+def crawl_into(gates, slow):
+    """Slows the second half of every transfer to that gate's origin, whatever its source."""
+
+    def fate(gate, client):
+        is_hit = slow.is_at_the_end_of(client) if client else gate is slow
+        return "crawl" if is_hit else None
+
+    for gate in gates:
+        gate.on_midway = fate
