@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "origin/curator.h"
+#include "origin/replication/graph.h"
 
 namespace lacuna::origin {
 namespace {
@@ -49,8 +50,13 @@ Status Curator::ExpireLive(const format::Root& head, const format::Live& live) {
   const Tip tip{head.number, head.token().root};
   return ChangeRetention(head.table, [&](const History& history, Retention& retention) -> Status {
     LACUNA_ASSIGN(const bool descends, history.Contains(tip));
-    LACUNA_ASSIGN(const Record latest, history.At(history.state().head));
-    if (!descends || !latest.OnlyGainsSince(tip.number)) return {};
+    if (!descends) return {};
+    // Any commit may change the setting, even a writer's append.
+    if (const TableState& state = history.state(); state.head != tip.number) {
+      LACUNA_ASSIGN(const format::Root latest,
+                    graph_.ReadRoot({head.table, state.head, state.root}));
+      if (LiveOf(latest) != LiveOf(head)) return {};
+    }
     retention.Expire(Unkept(history, first, end));
     return {};
   });
