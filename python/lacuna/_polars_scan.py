@@ -38,7 +38,7 @@ def scan(
     def read(
         columns: list[str] | None, predicate: pl.Expr | None, rows_max: int | None, _: int | None
     ) -> Iterator[pl.DataFrame]:
-        # A frame of no columns would lose the count of its rows.
+        # SQL needs a column, and so do Polars' `select` and `concat`, to keep the count of rows.
         wanted = list(schema) if columns is None else columns or list(schema)[:1]
         tested = [] if predicate is None else predicate.meta.root_names()
         names = ", ".join(map(quoted, dict.fromkeys([*wanted, *tested])))
@@ -52,10 +52,11 @@ def scan(
         result = ask(sql, params)
         result._prefer_views()
         frames = (to_polars(pa.Table.from_batches([batch])) for batch in result.batches())
-        yield from _of_one_height(
+        for piece in _of_one_height(
             frame if predicate is None else frame.filter(predicate).select(wanted)
             for frame in frames
-        )
+        ):
+            yield pl.DataFrame(height=len(piece)) if columns == [] else piece
 
     # If it may share a source between two uses, Polars lets a later filter overwrite theirs.
     return _keeping_limits(register_io_source(read, schema=schema, is_pure=False), schema)
