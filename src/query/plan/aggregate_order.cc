@@ -124,7 +124,7 @@ class Orderer {
     ExpressionPtr value = call.children[0]->Copy();
     duck::ExpressionBinder::PushCollation(order_.binder().context, value,
                                           call.children[0]->return_type);
-    if (Promised() != PromisedOrder::kSorted || op_.grouping_sets.size() > 1) {
+    if (!FollowsASort(*order_.root(), *op_.children[0]) || op_.grouping_sets.size() > 1) {
       call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
       call.order_bys->orders.push_back(Ascending(std::move(value)));
       return;

@@ -67,7 +67,7 @@ class Orderer : public duck::LogicalOperatorVisitor {
     const std::string name = call.aggregate->name;
     if (!call.arg_orders.empty() || (!kJoinText.contains(name) && !kOthers.contains(name))) return;
     if (HasWholePartition(call) && !call.IsVolatile() &&
-        PromisedOrderOf(*order_.root(), *op.children[0]) == PromisedOrder::kSorted) {
+        FollowsASort(*order_.root(), *op.children[0])) {
       return KeepFirstRows(call, op.children[0]);
     }
     auto list = Aggregate(context_, "list", std::move(call.children));

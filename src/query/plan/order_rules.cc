@@ -4,7 +4,10 @@
 #include <map>
 #include <set>
 
+#include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/expression/bound_window_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_aggregate.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
@@ -16,11 +19,20 @@ namespace {
 using duck::LogicalOperator;
 using Type = duck::LogicalOperatorType;
 
+// The engine's name for the rank by which it applies the LIMIT of a correlated subquery.
+constexpr const char* kLimitRankAlias = "limit_rownum";
+
+bool IsRankedBySort(const LogicalOperator& op) {
+  return RankOfCorrelatedLimit(op) &&
+         !op.children[0]->expressions[0]->Cast<duck::BoundWindowExpression>().orders.empty();
+}
+
 class Promises {
  public:
-  explicit Promises(LogicalOperator& root) : root_(root) {}
+  Promises(LogicalOperator& root, bool counts_ranks) : root_(root), counts_ranks_(counts_ranks) {}
 
   PromisedOrder Of(LogicalOperator& op) {
+    if (counts_ranks_ && IsRankedBySort(op)) return PromisedOrder::kSorted;
     switch (OrderRuleOf(op)) {
       case OrderRule::kTable:
       case OrderRule::kArrival:
@@ -63,6 +75,7 @@ class Promises {
   }
 
   LogicalOperator& root_;
+  bool counts_ranks_;
   std::map<duck::idx_t, PromisedOrder> ctes_;
 };
 
@@ -158,8 +171,25 @@ duck::LogicalCTE* CteOf(LogicalOperator& root, const duck::LogicalCTERef& refere
   return nullptr;
 }
 
+ExpressionPtr RankOfCorrelatedLimit(const LogicalOperator& op) {
+  if (op.type != Type::LOGICAL_FILTER || op.children[0]->type != Type::LOGICAL_WINDOW ||
+      op.expressions.empty()) {
+    return nullptr;
+  }
+  ExpressionPtr rank;
+  duck::ExpressionIterator::VisitExpression<duck::BoundColumnRefExpression>(
+      *op.expressions[0], [&](const duck::BoundColumnRefExpression& column) {
+        if (column.GetAlias() == kLimitRankAlias) rank = column.Copy();
+      });
+  return rank;
+}
+
 PromisedOrder PromisedOrderOf(LogicalOperator& root, LogicalOperator& op) {
-  return Promises(root).Of(op);
+  return Promises(root, /*counts_ranks=*/false).Of(op);
+}
+
+bool FollowsASort(LogicalOperator& root, LogicalOperator& op) {
+  return Promises(root, /*counts_ranks=*/true).Of(op) == PromisedOrder::kSorted;
 }
 
 RecursiveRows UnaskedOrderOf(LogicalOperator& root, const LogicalOperator& op) {

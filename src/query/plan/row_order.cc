@@ -30,8 +30,6 @@ using Type = duck::LogicalOperatorType;
 constexpr const char* kNumberAlias = "__lacuna_number";
 // Of a key that Packed has made. Its bytes show where it ends.
 constexpr const char* kPackedAlias = "__lacuna_packed";
-// The engine's name for the rank by which it applies the LIMIT of a correlated subquery.
-constexpr const char* kLimitRankAlias = "limit_rownum";
 // A union or a CTE packs more into one. Otherwise a chain of them would double its keys at each.
 constexpr size_t kLooseKeysMax = 4;
 
@@ -119,21 +117,6 @@ OrderKeys RowNumbersOf(duck::LogicalGet& scan) {
   return ByNumber(Column(LogicalType::BIGINT, scan.table_index, index));
 }
 
-// Null unless `op` is what the engine has made of a correlated ORDER BY and LIMIT.
-ExpressionPtr RankOfCorrelatedLimit(LogicalOperator& op) {
-  if (op.type != Type::LOGICAL_FILTER || op.children[0]->type != Type::LOGICAL_WINDOW ||
-      op.expressions.empty()) {
-    return nullptr;
-  }
-  ExpressionPtr rank;
-  duck::ExpressionIterator::VisitExpression<BoundColumnRefExpression>(
-      *op.expressions[0], [&](const BoundColumnRefExpression& column) {
-        if (column.GetAlias() == kLimitRankAlias) rank = column.Copy();
-      });
-  if (rank) op.Cast<duck::LogicalFilter>().projection_map.clear();
-  return rank;
-}
-
 }  // namespace
 
 class RowOrder::Walk {
@@ -153,7 +136,10 @@ class RowOrder::Walk {
       case OrderRule::kKeeps:
         if (NumbersRows(op) && RuleOf(*op.children[0]) != OrderRule::kByValues)
           return ByNumber(std::move(ColumnsOf(op).back()));
-        if (ExpressionPtr rank = RankOfCorrelatedLimit(op)) return ByNumber(std::move(rank));
+        if (ExpressionPtr rank = RankOfCorrelatedLimit(op)) {
+          op.Cast<duck::LogicalFilter>().projection_map.clear();
+          return ByNumber(std::move(rank));
+        }
         return Of(op.children.back());
       case OrderRule::kProjects:
         return Once(op, [&] { return OfProjection(op.Cast<duck::LogicalProjection>()); });

@@ -95,6 +95,22 @@ def test_a_correlated_limit_keeps_its_order(host):
     assert found == [ROWS - back + venue for venue in range(5) for back in (5, 10)]
 
 
+@pytest.mark.parametrize(
+    "items",
+    [
+        "list(DISTINCT id % 3) FROM ({})",
+        "CASE WHEN count(*) > 0 THEN list(DISTINCT id % 3) END FROM ({})",
+        "list(DISTINCT id % 3) OVER () FROM ({}) LIMIT 1",
+    ],
+)
+@pytest.mark.parametrize("order", ["ORDER BY id DESC", ""])
+def test_distinct_items_follow_a_correlated_limit_that_is_sorted(host, items, order):
+    latest = f"SELECT id FROM deals d WHERE d.venue = p.venue {order} LIMIT 4"
+    found = column(host, f"SELECT (SELECT {items.format(latest)}) FROM places p ORDER BY venue")
+    by_sort = [[(ROWS - back + venue) % 3 for back in (5, 10, 15)] for venue in range(5)]
+    assert found == (by_sort if order else [[0, 1, 2]] * 5)
+
+
 def test_keys_do_not_shift_the_columns_of_a_correlated_limit(host):
     latest = "SELECT id FROM deals d WHERE d.venue = p.venue ORDER BY id DESC LIMIT 1"
     sql = f"""SELECT lag(id) OVER (ORDER BY venue) FROM places p, LATERAL ({latest})

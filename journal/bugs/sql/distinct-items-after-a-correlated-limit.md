@@ -1,0 +1,11 @@
+# `DISTINCT` items went by value after a correlated `LIMIT`
+
+**Found** by an independent tester (a model). `string_agg(DISTINCT venue, '')` over each symbol's last three trades did not follow the subquery's sort.
+
+**Cause.** The engine turns such a sort and limit into a rank and a filter, so no sort was left in the plan.
+
+**Fix.** `FollowsASort` counts that rank as a sort. `PromisedOrderOf` must not, since windows rely on it for the order in which rows arrive.
+
+The tester's other form has a subquery in a `WHERE` above the sort. That is a join, which ends the order, as docs/sql.md says.
+
+**Test.** `test_distinct_items_follow_a_correlated_limit_that_is_sorted`.
