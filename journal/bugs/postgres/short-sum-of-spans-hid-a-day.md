@@ -11,8 +11,6 @@ would have stopped `(b - a) - INTERVAL '1 day' > '0'`.
 
 **Cost.** Outside UTC, such a query is refused even if the span that it adds has nothing to do with the sum.
 
-**Left.** A second tester (a model) showed that `((b - a) * 2)::interval` and `sum(b - a)::interval` make days that PostgreSQL does not, so adding one can be an
-hour off too. Any split is a guess, and to refuse the cast would refuse `avg(b - a)::interval`. It needs a trace from the cast to the sum, which we did not
-build. Its test in tests/e2e/postgres/test_open_postgres.py is expected to fail.
+A cast to `INTERVAL` [got past this guard](cast-guessed-a-spans-days.md).
 
 **Test.** `test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change` in tests/e2e/postgres/test_postgres_dialect.py.

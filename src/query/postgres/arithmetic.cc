@@ -5,6 +5,7 @@
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
 #include "query/postgres/casts.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/spans.h"
@@ -56,17 +57,33 @@ void Widen(ClientContext& context, ExpressionPtr& value, const LogicalType& othe
   }
 }
 
+// A column may, since its source is not traced.
+bool MayHaveGuessedDays(const duck::Expression& span) {
+  const auto* call = dynamic_cast<const duck::BoundFunctionExpression*>(&span);
+  if (call != nullptr && call->function.name == "__pg_in_days") return false;
+  bool may = span.return_type == DurationType();
+  bool is_leaf = true;
+  duck::ExpressionIterator::EnumerateChildren(span, [&](const duck::Expression& part) {
+    is_leaf = false;
+    may = may || MayHaveGuessedDays(part);
+  });
+  return may || (is_leaf && !span.IsFoldable() && !span.return_type.IsNumeric());
+}
+
 void RefuseDaysInAZone(ClientContext& context, const LogicalType& time, ExpressionPtr& span) {
-  if (span->return_type != DurationType()) return;
+  if (!IsSpan(span->return_type)) return;
   if (time != LogicalType::TIMESTAMP_TZ && time != ZonedNanosType()) return;
   if (context.GetClientProperties().time_zone.ends_with("UTC")) return;
-  if (QueryState::Of(context).has_added_spans && !IsDifferenceOfTimes(*span)) {
+  const QueryState& query = QueryState::Of(context);
+  const bool is_nanos = span->return_type == DurationType();
+  if (is_nanos ? query.has_added_spans && !IsDifferenceOfTimes(*span)
+               : query.has_guessed_days && MayHaveGuessedDays(*span)) {
     throw duck::NotImplementedException(
-        "a sum or difference of spans of nanoseconds does not keep its days apart, which "
+        "a sum, difference or multiple of spans of nanoseconds does not keep its days apart, which "
         "PostgreSQL adds by the calendar; cast the times to TIMESTAMPTZ before you subtract them, "
         "or set TimeZone to UTC");
   }
-  span = Call(context, "__pg_under_a_day", std::move(span));
+  if (is_nanos) span = Call(context, "__pg_under_a_day", std::move(span));
 }
 
 ExpressionPtr Divide(ClientContext& context, const std::string& operation, ExpressionPtr left,
@@ -169,6 +186,8 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
   }
   if (IsSpan(a) && IsSpan(b) && result->return_type == DurationType())
     QueryState::Of(context).has_added_spans = true;
+  if (scales && result->return_type == DurationType())
+    QueryState::Of(context).has_scaled_spans = true;
   if (a == LogicalType::DATE && b == a)
     return PlainCast(context, std::move(result), LogicalType::INTEGER);
   if (a == LogicalType::TIME && b == a)

@@ -14,6 +14,7 @@
 #include "query/postgres/numeric.h"
 #include "query/postgres/spans.h"
 #include "query/postgres/text_forms.h"
+#include "query/query_state.h"
 #include "query/types/exact_numbers.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
@@ -184,8 +185,12 @@ ExpressionPtr CastAs(ClientContext& context, ExpressionPtr value, const LogicalT
   if (source == type) return PlainCast(context, std::move(value), type);
   if (source == LogicalType::VARCHAR) return FromText(context, std::move(value), type);
   if (type == LogicalType::VARCHAR) return ToText(context, std::move(value));
-  if (source == DurationType() && type == LogicalType::INTERVAL && IsDifferenceOfTimes(*value))
-    return Call(context, "__pg_in_days", PlainCast(context, std::move(value), type));
+  if (source == DurationType() && type == LogicalType::INTERVAL) {
+    if (IsDifferenceOfTimes(*value))
+      return Call(context, "__pg_in_days", PlainCast(context, std::move(value), type));
+    QueryState& query = QueryState::Of(context);
+    if (query.has_added_spans || query.has_scaled_spans) query.has_guessed_days = true;
+  }
   if (type.id() == LogicalTypeId::DECIMAL && source.IsFloating())
     return ToDecimal(context, std::move(value), type, /*rounds=*/true);
   // These two then differ from the casts that the binder adds by itself, which plan.h mends.

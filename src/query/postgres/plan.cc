@@ -123,11 +123,23 @@ void NoteOffsetOfRange(duck::Expression& end, std::map<duck::idx_t, LogicalType>
   }
 }
 
+bool HasDuration(const LogicalType& type) {
+  return duck::TypeVisitor::Contains(
+      type, [](const LogicalType& part) { return part == DurationType(); });
+}
+
 // A month is 30 days only in a comparison, and not once it is a value that can be added.
 void KeepMonthsOut(duck::ClientContext& context, ExpressionPtr& value) {
   BoundCastExpression* cast = AsCast(*value);
-  if (cast == nullptr || IsOfDefinition(*cast) || cast->return_type != DurationType()) return;
+  if (cast == nullptr || IsOfDefinition(*cast) || !HasDuration(cast->return_type)) return;
   ExpressionPtr& span = cast->child;
+  if (cast->return_type != DurationType()) {
+    if (!duck::TypeVisitor::Contains(span->return_type, LogicalTypeId::INTERVAL)) return;
+    throw duck::NotImplementedException(
+        "beside nanoseconds a month in a %s would be 30 days; cast the other side's items to "
+        "INTERVAL",
+        span->return_type.ToString());
+  }
   if (IsUntyped(*span)) {
     const auto read =
         ConstantValue(context, *PlainCast(context, span->Copy(), LogicalType::INTERVAL));
@@ -200,8 +212,7 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
       throw duck::NotImplementedException(
           "TIME WITH TIME ZONE would lose its offset; use TIME, localtime or TIMESTAMPTZ");
     }
-    const auto is_duration = [](const LogicalType& type) { return type == DurationType(); };
-    if (duck::TypeVisitor::Contains(expression->return_type, is_duration)) {
+    if (HasDuration(expression->return_type)) {
       for (ExpressionPtr* part : parts) KeepMonthsOut(context, *part);
     }
     const ExpressionClass kind = expression->GetExpressionClass();

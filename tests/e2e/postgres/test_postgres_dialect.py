@@ -697,6 +697,9 @@ def test_days_of_nanoseconds_are_not_added_as_hours_where_clocks_change(pair):
         "SELECT a + (INTERVAL '1 day' - (b - a) / 4) AS x FROM times",
         "SELECT a + d AS x FROM (SELECT a, (b - a) - (b - a) * 0.625 - INTERVAL '1 hour' AS d, b FROM times) s",
         "SELECT a + d AS x FROM times, (SELECT sum(b - a) AS d FROM (SELECT a, b FROM times UNION ALL SELECT a + INTERVAL '30 hours', a FROM times) u) s",
+        "SELECT a + ((b - a) * 0.375 * 2)::interval AS x FROM times",
+        "SELECT d::interval + a AS x FROM (SELECT a, 2 * ((b - a) / 4) AS d FROM times) s",
+        "SELECT a + d AS x FROM times, (SELECT sum((b - a) / 4)::interval AS d FROM times, (VALUES (1), (2), (3)) v) s",
     ],
 )
 def test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change(pair, sql):
@@ -709,6 +712,23 @@ def test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change(pair, 
 
 
 @pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a + (b - a)::interval, ((b - a) * 2)::interval > '0' FROM times",
+        "SELECT a + d::interval, d > '0' FROM (SELECT a, b - a AS d FROM times) s",
+        "SELECT min(a) + INTERVAL '1 day', avg(b - a)::interval > '0' FROM times",
+        "SELECT a + INTERVAL '1 day', d > '0' FROM times, (SELECT sum(b - a)::interval AS d FROM times) s",
+    ],
+)
+def test_days_that_are_known_are_added_beside_a_cast_of_nanoseconds(pair, sql):
+    whole = "WITH times AS (SELECT TIMESTAMPTZ '2027-03-13 15:00Z'::{0} a, TIMESTAMPTZ '2027-03-15 15:00Z'::{0} b) SELECT x::timestamptz::text, y FROM ({1}) r(x, y)"
+    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
+    kinds = zip(pair, ("TIMESTAMPTZ_NS", "timestamptz"), strict=True)
+    ours, real = (answer(db, whole.format(kind, sql)) for db, kind in kinds)
+    assert ours == real != REFUSED
+
+
+@pytest.mark.parametrize(
     ("sql", "is_refused"),
     [
         ("SELECT (a + coalesce(b - a, INTERVAL '1 year'))::date FROM times", True),
@@ -718,6 +738,9 @@ def test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change(pair, 
         ("SELECT max(a + d)::date FROM times, (SELECT b - a AS d FROM times UNION ALL SELECT INTERVAL '1 month') u", True),
         ("SELECT (a + coalesce(b - a, '1 month'))::date FROM times", True),
         ("SELECT (a + ((a - a) + '1 month'))::date FROM times", True),
+        ("SELECT (a + (coalesce(CASE WHEN b > a THEN ARRAY[b - a] END, ARRAY[INTERVAL '1 month']))[1])::date FROM times", True),
+        ("SELECT max(a + d[1])::date FROM times, (SELECT ARRAY[b - a] AS d FROM times UNION ALL SELECT ARRAY[INTERVAL '1 month']) u", True),
+        ("SELECT (a + (ARRAY[b - a, INTERVAL '3 days'])[2])::date FROM times", False),
         ("SELECT (a + coalesce(b - a, '3 days'))::date FROM times", False),
         ("SELECT (a + coalesce(b - a, INTERVAL '3 days'))::date FROM times", False),
         ("SELECT a - a < INTERVAL '1 month', a - a IN (INTERVAL '1 month', '2 months') FROM times", False),
