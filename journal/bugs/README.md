@@ -402,6 +402,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A bucket's outage and a loss were taken for each other](origins/outage-and-loss-were-confused.md)
 - [A lone origin's own restart ends it](origins/own-restart-ends-lone-origin.md)
 - [A node's own stall gave an origin a low rating](origins/own-stall-lowered-a-rating.md)
+- [A paused origin expired versions by an old setting](origins/paused-origin-expired-by-an-old-setting.md)
 - [A plain drop shortened a longer grace](origins/plain-drop-shortens-grace.md)
 - [`cluster plan` let two nodes listen on one port](origins/plan-port-twice.md)
 - [Any publish overruled a `keep` or a drop that was away with a forgotten origin](origins/publish-overrules-lost-keep.md)
@@ -539,6 +540,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Some forms of SHOW left out views](hosts/show-without-views.md)
 - [A bad sector, a full btrfs or a lack of inodes stopped a host](hosts/sick-disks-stopped-hosts.md)
 - [A wait for silent origins was shown as a wait for room](hosts/silent-origins-passed-for-a-lack-of-room.md)
+- [A peer that had just sent data held up a refusal](hosts/silent-peer-held-up-a-refusal.md)
 - [A follower erased committed chunks](hosts/skipped-version-erases-spread.md)
 - [A host that was short of processor made itself slower](hosts/slow-host-made-itself-slower.md)
 - [A slow origin made a tag or a number give another version](hosts/slow-origin-changes-name.md)
@@ -599,6 +601,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Deeply nested JSON crashed a query](sql/deep-json-crash.md)
 - [`lag` cut the nanoseconds of its default](sql/default-cut-to-a-coarser-time.md)
 - [`list(DISTINCT x)` garbled a `TIMETZ` or a `BIT`](sql/distinct-aggregate-gives-sort-keys.md)
+- [`DISTINCT` items went by value after a correlated `LIMIT`](sql/distinct-items-after-a-correlated-limit.md)
 - [In a window, an aggregate with `DISTINCT` took its items in no order](sql/distinct-items-of-a-window.md)
 - [`list(DISTINCT x)` ignored its subquery's order](sql/distinct-list-ignores-order.md)
 - [DISTINCT ON with an order did not spill](sql/distinct-on-does-not-spill.md)
@@ -733,6 +736,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 ## The PostgreSQL port
 
 - [An `AT` clause failed a snapshot](postgres/at-failed-a-snapshot.md)
+- [A cast guessed the days of a sum of nanosecond spans](postgres/cast-guessed-a-spans-days.md)
 - [A cursor outlasted a rollback to an earlier savepoint](postgres/cursor-outlasted-its-savepoint.md)
 - [Days of nanoseconds were added as hours](postgres/days-of-nanoseconds-were-hours.md)
 - [`to_char` was answered with the advice `to_hours`](postgres/false-advice.md)
@@ -792,11 +796,13 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Lists lost their zone in pandas, and a column with a missing text was no parameter](clients/lists-between-pandas-and-the-host.md)
 - [After a restart, `keep` read the table that a kept result had hidden](clients/lost-result-gave-way-to-a-table.md)
 - [A lost kept result stopped a subscription for good](clients/lost-result-stopped-a-subscription.md)
+- [A map's key and value swapped their units of time](clients/map-swapped-its-units.md)
 - [Times of day in a list lost their nanoseconds](clients/nested-times-of-day-were-cut.md)
 - [A frame's column `B` gave the values of `b`](clients/own-table-read-a-case-twin.md)
 - [A filter by `pl.datetime` fetched the whole table](clients/polars-datetime-did-not-prune.md)
 - [Polars lost the order of a frame that was joined to its head](clients/polars-lost-a-joins-order.md)
 - [In Polars, 300 / 1000 was 0](clients/polars-ratio-of-sums-was-zero.md)
+- [A lazy frame of only its row index gained a column](clients/polars-row-index-gained-a-column.md)
 - [A date filter for Polars lost rows](clients/polars-zone-rules.md)
 - [A pool's method that was kept in a variable left the snapshot](clients/pool-method-looked-up-early.md)
 - [Some NumPy and pandas values arrived changed](clients/python-rare-values-changed.md)

@@ -10,6 +10,7 @@
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/function/table/arrow.hpp"
 #include "query/io/kept_types.h"
+#include "query/io/type_parts.h"
 #include "query/types/file_types.h"
 
 namespace lacuna::query {
@@ -84,7 +85,7 @@ InputTable ReadArrow(duck::ClientContext& context, ArrowArrayStream& stream, boo
   duck::vector<duck::LogicalType> types;
   size_t nanos_seen = 0;
   for (const duck::LogicalType& type : columns.GetTypes()) {
-    types.push_back(duck::TypeVisitor::VisitReplace(type, [&](const duck::LogicalType& part) {
+    types.push_back(ReplacedInOrder(type, [&](const duck::LogicalType& part) {
       return part.id() == duck::LogicalTypeId::TIMESTAMP_NS ? nano_types.at(nanos_seen++) : part;
     }));
   }

@@ -10,10 +10,10 @@
 
 #include "duckdb/common/arrow/arrow_appender.hpp"
 #include "duckdb/common/arrow/arrow_converter.hpp"
-#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/function/table/arrow/arrow_duck_schema.hpp"
 #include "query/io/plain_column.h"
+#include "query/io/type_parts.h"
 #include "query/query_state.h"
 #include "query/types/file_types.h"
 
@@ -83,7 +83,7 @@ LogicalType Named(const LogicalType& type) {
 
 template <typename Replace>
 duck::vector<LogicalType> Replaced(duck::vector<LogicalType> types, const Replace& replace) {
-  for (LogicalType& type : types) type = duck::TypeVisitor::VisitReplace(type, replace);
+  for (LogicalType& type : types) type = ReplacedInOrder(type, replace);
   return types;
 }
 

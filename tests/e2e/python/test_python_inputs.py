@@ -51,6 +51,25 @@ def test_nanoseconds_arrive_at_any_depth(host, value):
         assert found["v"][0] == value, mine
 
 
+@pytest.mark.parametrize("is_kept", [False, True])
+def test_a_maps_key_and_value_keep_their_types_of_nanoseconds(shared_cluster, is_kept):
+    time, span = pa.timestamp("ns", "UTC"), pa.duration("ns")
+    kind = pa.map_(time, pa.map_(span, pa.list_(pa.time64("ns"))))
+    mine = pa.table({"m": pa.array([[(1704205800 * 10**9 + 1, [(1500, [7])])]], kind)})
+    host = lacuna.connect(shared_cluster.host.config, time_zone="UTC")
+    if is_kept:
+        host.keep("kept_map", "FROM mine", tables={"mine": mine})
+    found = host.sql("FROM kept_map") if is_kept else host.sql("FROM mine", tables={"mine": mine})
+    assert found.to_arrow()["m"].equals(mine["m"])
+
+
+def test_a_published_map_keeps_the_units_of_its_key_and_value(shared_cluster, host, tmp_path):
+    kind = pa.map_(pa.timestamp("ns", "UTC"), pa.timestamp("us", "UTC"))
+    maps = pa.array([[(1704205800 * 10**9 + 1, 1704205800 * 10**6)]], kind)
+    shared_cluster.publish("maps", write(tmp_path / "maps.parquet", m=maps))
+    assert host.sql("FROM maps").to_arrow()["m"].cast(kind).chunk(0).equals(maps)
+
+
 def test_a_nested_nan_of_pandas_stays_null_beside_a_time(host):
     mine = pd.DataFrame({"v": [{"ts": MOMENT, "px": [np.nan, 1.5]}]})
     found = host.sql("SELECT v.px FROM mine", tables={"mine": mine}).to_arrow()
