@@ -3,7 +3,7 @@
 import contextlib
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime
 
 import pytest
@@ -24,7 +24,7 @@ from support.publishing import write
 from support.workers import LIMIT_BYTES, call, running, start, worker_of
 
 # A host asks only briefly whether a version has expired, so it can miss that.
-TRIES = 30
+TRIES = 5
 
 
 @pytest.mark.release_only
@@ -172,11 +172,11 @@ def test_pinned_changes_across_a_resort_outlast_their_versions(make_cluster, tmp
     cluster.run("compact", "t", "--sort-by=v")
     sql = f"SELECT _change, count(*), sum(v) FROM changes_since('t', '{since}') GROUP BY 1"
     cluster.host.run("fetch", sql, "--pin=kept")
-    pinned = cluster.host.rows(sql, at="kept")
+    pinned = cluster.host.rows(sql, "--fetch-limit=0", at="kept")
     add(2)
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
-    for _ in range(TRIES):
-        assert cluster.host.query(sql, at="kept").get("rows") == pinned
+    for _ in range(TRIES):  # Without the limit, even a fill that is refused may bring the chunks.
+        assert cluster.host.query(sql, "--fetch-limit=0", at="kept").get("rows") == pinned
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fill does not name its version")
@@ -189,9 +189,14 @@ def test_the_latest_is_fetched_beside_a_pin_of_an_expired_version(make_cluster):
     sql = (
         "SELECT (SELECT count(DISTINCT a) FROM t) > count(DISTINCT a) FROM t AT (VERSION => 'kept')"
     )
-    for _ in range(TRIES):
-        cluster.host.run("evict", "--all")
-        assert cluster.host.query(sql).get("rows") == [[True]]
+    with ThreadPoolExecutor() as pool, relay_for(cluster) as relay:
+        for _ in range(TRIES):
+            cluster.host.run("evict", "--all")
+            relay.drip("ranges")  # Or the chunks may come before their fill is refused.
+            query = pool.submit(cluster.host.query, sql)
+            wait([query], 10)
+            relay.resume()
+            assert query.result().get("rows") == [[True]]
 
 
 @pytest.mark.release_only
