@@ -47,6 +47,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A publish failed if the head that it had read expired](publishing/freed-head-fails-publish.md)
 - [A growing file's job doubled that file's correction](publishing/growing-job-doubles-its-correction.md)
 - [A guarded correction was refused for another hour's old file](publishing/guarded-correction-after-resort.md)
+- [The new guards don't see what 0.4.0 did](publishing/guards-blind-to-old-history.md)
 - [A folder's job undid a rollback](publishing/job-undoes-rollback.md)
 - [The judge guessed what a folder's files were for](publishing/judge-guesses.md)
 - [A list of keys ignored its folder](publishing/key-list-ignores-its-folder.md)
@@ -357,6 +358,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A folder's publish waits for a slow bucket](origins/folder-publish-waits-for-slow-bucket.md)
 - [A forgotten majority can offer an old version](origins/forgotten-majority.md)
 - [A forgotten origin vouched from an etcd that was left behind](origins/forgotten-origin-vouched.md)
+- [An object stays if its file is freed before it is borrowed](origins/freed-before-it-was-borrowed.md)
 - [A full origin never caught up, and so freed nothing](origins/full-origin-never-caught-up.md)
 - [A full origin refused queries of a time, and could not remove a tag](origins/full-origin-refuses-times-and-tags.md)
 - [Dates in the future made a time name an old version](origins/future-dates-hid-versions.md)
@@ -420,6 +422,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`resolve` could not choose the side without a new table](origins/resolve-without-a-table.md)
 - [A restart beside an origin that is down fills crowded disks](origins/restart-beside-a-down-origin-fills-disks.md)
 - [A member of etcd that had restarted was shown as down](origins/restarted-member-shown-down.md)
+- [An origin that had just started gave away the room that it keeps for publishes](origins/restarted-origin-saw-an-empty-disk.md)
 - [A restore did not put back a file with a rotten footer](origins/restore-missed-a-rotten-footer.md)
 - [A restore during an upgrade brings versions that some origins can't read](origins/restore-of-upserts-during-an-upgrade.md)
 - [One of three origins dropped its copies as it retired](origins/retirement-drops-third-copy.md)
