@@ -31,6 +31,7 @@
 #include "publish/input/input_files.h"
 #include "publish/input/provenance.h"
 #include "publish/merge/export_metadata.h"
+#include "publish/record/lent_rows.h"
 
 namespace lacuna::publish {
 namespace {
@@ -159,7 +160,8 @@ bool TellsAll(const Provenance& provenance, const std::string& name, const forma
     for (const Ancestor& ancestor : ancestors)
       files.emplace(rules::Published{ancestor.name, ancestor.id},
                     std::pair(ancestor.role, ancestor.share));
-    return files;
+    return std::pair(files,
+                     ancestors.empty() ? std::set<std::string>() : ancestors.front().lenders);
   };
   return with_itself(provenance) == with_itself(ProvenanceOf(footer));
 }
@@ -187,6 +189,8 @@ class Exporter {
       workspace_.note(*note);
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
     LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, stored));
+    LACUNA_ASSIGN(lenders_, FindLenders(root_, table_));
+    for (size_t i = 0; i < paths.size(); ++i) paths_[files_[i].name] = paths[i];
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;
@@ -277,6 +281,21 @@ class Exporter {
     return all;
   }
 
+  // By the names that they have in the export.
+  std::set<std::string> LendersOf(size_t index) const {
+    std::set<std::string> names;
+    const auto add = [&](const std::string& name) {
+      if (name != files_[index].name) names.insert(paths_.contains(name) ? paths_.at(name) : name);
+    };
+    std::vector<FileEntry> sources = live_.SourcesOf(index);
+    if (sources.empty()) sources.push_back(files_[index]);
+    for (const FileEntry& source : sources) {
+      add(source.name);
+      if (lenders_.contains(source.name)) std::ranges::for_each(lenders_.at(source.name), add);
+    }
+    return names;
+  }
+
   Status Write(size_t index, const std::string& name, bool as_it_is, const Ancestry& ancestry) {
     LACUNA_ASSIGN(const format::FooterPtr live, live_.FooterOf(index));
     const format::Footer& footer = *live;
@@ -284,7 +303,8 @@ class Exporter {
     LACUNA_ASSIGN(std::unique_ptr<File> copy, Create(path));
     LACUNA_TRY(live_.Copy(index, live, *copy));
     LACUNA_TRY(live_.Release(index));
-    LACUNA_ASSIGN(const Provenance provenance, AncestorsOf(index, footer, ancestry));
+    LACUNA_ASSIGN(Provenance provenance, AncestorsOf(index, footer, ancestry));
+    provenance.front().lenders = LendersOf(index);
     if (!as_it_is) {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
@@ -359,6 +379,8 @@ class Exporter {
   const bool keep_folders_;
   ExportMetadata metadata_;
   LiveFiles live_;
+  Lenders lenders_;
+  std::map<std::string, std::string> paths_;  // by the files' names
 };
 
 }  // namespace

@@ -1,20 +1,25 @@
 # After a table took its own export, replacing a correction doubled its rows
 
 **Found.** An independent tester (a model): an upsert, an export, `--replace-all` by that, and then `--replace` of the correction. A `--remove` left the rows.
-0.4.0 was right, since its exports kept a correction whole.
+0.4.0 was right, since its exports kept a correction whole. No release writes the other kind.
 
-**Cause.** An export writes corrected rows among the others, and the correction as an empty file. The record keeps only the last file of a name, so the name
-then means that empty file.
+**Cause.** An export writes corrected rows among the others, and the rest of the correction under its name. The record keeps only the last file of a name, so
+the name then meant just that rest.
 
-**Fix.** To replace or remove such a file by its name is refused, with the ways on. Giving it another name in the export would let the record follow the old
-one, but [our last renaming there](corrected-rows-in-a-strangers-file.md) lost rows.
+**What failed.** We first refused the name of an empty file that had an export's mark. Another tester (a model) got past that by the folder, by new keys, by a
+second export and by a compaction. It also refused commands that took the corrected file out too, and hid the refusal of a later correction. Giving the rest
+another name would not help its folder, and [our last renaming there](corrected-rows-in-a-strangers-file.md) lost rows. The list of a file's ancestors doesn't
+tell either, since every output of a rewrite lists all its inputs.
 
-**Left.** A correction that also had new keys is not empty, and nothing tells it from any other exported file. Replacing it still doubles the corrected rows.
-A second tester (a model) showed that so does an empty one after a second export, after a compaction, or if its folder is given. So this mends one form, and not
-the cause: the record must follow a name's earlier file.
+**Fix.** The export knows whose rows it moves, so each file now lists those names. A table that takes it notes the file under each name, and its own exports
+pass that on. If another tool has rewritten the export, the same note comes from the moves of the `--based-on` version. A command that ends a name's rows follows
+the note, and is refused while a file that has them, or stands in for one, would stay. Once it has passed, the name starts afresh. No refusal about moved rows
+hides another any more.
 
-**What the fix broke.** That tester also found lists and windows refused though no row would stay. The refusal hides that of a later correction, so its way on
-can double that one's rows. It should run last, and not where the corrected file leaves too. We did not build that. The check stays, since the form that it stops
-is the likeliest and was silent; the tester advised undoing it or mending it.
+**Cost.** Such a command is refused, where 0.4.0 carried it out. It is refused even if those very rows have since been deleted, until `--leave-moved-rows` is
+given once. An export and a command with a scope each read the new notes, and a rewrite of a corrected table lists its files once more. None was timed.
 
-**Test.** `test_a_correction_that_an_export_has_emptied_still_stands_for_its_rows` in tests/e2e/publish/test_woven_exports.py. The tests after it are expected to fail.
+**Left.** Nothing is known of files that another tool has made from an export and that come without `--based-on`. With it, a newer correction passes for a
+rewrite of the rest if it has no more rows than that.
+
+**Test.** tests/e2e/publish/test_lent_rows.py.

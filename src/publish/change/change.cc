@@ -212,7 +212,7 @@ Result<Departures> FindDepartures(Table& table, const format::Root& before, form
                 deletes ? DeleteRows(table, draft, change, workspace, found.removals)
                         : FindRemoved(table, draft.tree, change, found.removals, problems));
   if (!found.applied && found.basis.ok() && problems.empty()) {
-    LACUNA_TRY(CheckNoMovedRowsStay(table, draft, change, problems));
+    LACUNA_TRY(CheckNoMovedRowsStay(table, draft, change, workspace, problems));
     LACUNA_TRY(problems.ToStatus());
   }
   LACUNA_TRY(SetMarks(table, draft.tree, change, found.removed));

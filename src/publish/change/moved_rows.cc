@@ -7,11 +7,10 @@
 
 #include "base/text.h"
 #include "format/columns/partition.h"
-#include "publish/change/carrier.h"
 #include "publish/change/folder_removals.h"
+#include "publish/change/lenders.h"
 #include "publish/change/moved_keys.h"
 #include "publish/columns/passed_names.h"
-#include "publish/input/provenance.h"
 #include "publish/record/left_out.h"
 #include "publish/record/stand_ins.h"
 
@@ -321,26 +320,29 @@ Status CheckNoneWasRenamed(Table& table, const format::Root& draft, const Change
   return {};
 }
 
-// An export writes corrected rows among the others, and their correction as an empty file. That has
-// the name now, and no record leads from it to those rows.
-Status CheckIsNoEmptiedCorrection(Table& table, const format::Root& draft, const Change& change,
-                                  const Removal& term, Problems& problems) {
-  LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&term.name, 1}));
-  const std::optional<format::NamedFile>& file = found.front();
-  if (!file || file->entry.name != term.name || file->entry.live_rows() > 0) return {};
-  const auto is_same = [&](const StagedFile& given) { return given.published_id() == file->id; };
-  if (std::ranges::any_of(change.files, is_same)) return {};
-  const auto footers = table.Footers({&file->entry, 1});
-  // Whoever gives up a lost file must be able to.
-  if (!footers.ok()) return UnlessLost(footers.error());
-  const auto is_share = [](const Ancestor& ancestor) { return ancestor.share.lists_all; };
-  if (std::ranges::none_of(ProvenanceOf(*footers->front()), is_share)) return {};
-  problems.Check(term.AsTyped(),
-                 Fail(Code::kConflict, Reason::kRowsInDoubt,
-                      "an export wrote its rows into the files that they corrected, where they "
-                      "would stay. Change them with --upsert-by, or take them out with "
-                      "--delete-keys. To leave them: `{}`",
-                      Leaving(change).Text()));
+// `named` are the files that other problems speak of.
+Status CheckNoLentRowsStay(Table& table, const format::Root& draft, const Change& change,
+                           rules::Contents& contents, const Workspace& workspace,
+                           const Holders& named, Problems& problems) {
+  rules::PlaceComparer places(draft.columns, change.columns.rename);
+  const Terms terms(change.terms, places);
+  LACUNA_ASSIGN(const auto lent, FindLentRows(table, draft, change, terms, contents, workspace));
+  std::set<size_t> refused;
+  for (const auto& [name, files] : lent) {
+    const size_t term = terms.Of(name).value_or(0);
+    if (refused.contains(term) || (!terms.all()[term].replaces && change.leaves_moved_rows))
+      continue;
+    LACUNA_ASSIGN(Holders holders, HoldersWithValuesOf(name, files, draft, table));
+    std::erase_if(holders, [&](const auto& holder) { return named.contains(holder.first); });
+    if (holders.empty()) continue;
+    refused.insert(term);
+    problems.Check(name,
+                   Fail(Code::kConflict, Reason::kRowsInDoubt,
+                        "an export wrote its rows into the files that they corrected, so they "
+                        "would stay in files such as '{}'. Change them with --upsert-by, or "
+                        "take them out with --delete-keys. To leave them: `{}`",
+                        holders.begin()->second, Leaving(change).Text()));
+  }
   return {};
 }
 
@@ -424,48 +426,50 @@ Result<std::map<std::string, size_t>> FindMovedScopes(Table& table, const format
 }
 
 Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,
-                            Problems& problems) {
+                            const Workspace& workspace, Problems& problems) {
   const auto doubles = [](const StagedFile& file) { return file.intent.doubles; };
   const bool leaves_all = change.leaves_moved_rows && (!RemovesAndReplaces(change) ||
                                                        std::ranges::all_of(change.files, doubles));
-  if (leaves_all) return {};
-  if (!EndsRows(change)) return CheckRewrittenFoldersAreWhole(table, draft, change);
+  if (leaves_all || change.terms.empty()) return {};
   std::set<std::string> leaving;
   for (const Removal& removal : change.removals) leaving.insert(removal.name);
   LACUNA_ASSIGN(auto contents,
                 rules::Contents::Open(draft, table, std::move(leaving), change.columns.rename));
+  Holders named;
+  if (!EndsRows(change)) {
+    LACUNA_TRY(CheckRewrittenFoldersAreWhole(table, draft, change));
+    return CheckNoLentRowsStay(table, draft, change, contents, workspace, named, problems);
+  }
+  // The way on from one problem waives them all, so none may hide another.
+  const auto refuse = [&](std::string_view subject, std::string_view how, const Holders& files,
+                          std::string_view more) {
+    if (!files.empty()) problems.Check(subject, RowsHaveMoved(change, how, files, more));
+    named.insert(files.begin(), files.end());
+  };
   LACUNA_ASSIGN(const Upserts upserts, contents.ListUpserts());
   std::set<Published> given;
   for (const StagedFile& file : change.files) given.insert({file.entry.name, file.published_id()});
   const std::set<Published> none;
   for (const auto& [term, replaces] : change.terms) {
     if (!replaces && change.leaves_moved_rows) continue;
-    const Removal typed{.name = term, .is_replaced = replaces};
-    const std::string subject = typed.AsTyped();
-    if (!term.ends_with('/'))
-      LACUNA_TRY(CheckIsNoEmptiedCorrection(table, draft, change, typed, problems));
+    const std::string subject = Removal{.name = term, .is_replaced = replaces}.AsTyped();
     LACUNA_ASSIGN(const Outputs outputs, OutputsOf(contents, term, replaces ? given : none));
     LACUNA_ASSIGN(
         const Holders successors,
         FindStandIns(table, draft, change, term, MayHaveClosed(change, term) ? none : outputs.gone,
                      contents, upserts));
-    if (!successors.empty())
-      problems.Check(subject, RowsHaveMoved(change, "replaced by", successors, ""));
+    refuse(subject, "replaced by", successors, "");
     LACUNA_ASSIGN(const Holders heirs, HoldersWithValuesOf(term, outputs.staying, draft, table));
-    if (heirs.empty()) continue;
-    problems.Check(subject, RowsHaveMoved(change, "rewritten or exported into", heirs,
-                                          ", as after --delete-where has taken those rows"));
+    refuse(subject, "rewritten or exported into", heirs,
+           ", as after --delete-where has taken those rows");
   }
   LACUNA_TRY(CheckNoneWasRenamed(table, draft, change, contents, problems));
-  LACUNA_ASSIGN(const auto corrections,
+  LACUNA_ASSIGN(Holders corrections,
                 FindCorrectionsOutside(table, draft, change, contents, upserts));
-  if (corrections.empty() || !problems.empty()) return {};
-  problems.Check(
-      "the scope",
-      RowsHaveMoved(
-          change, "corrected by", corrections,
-          change.files.empty() ? "" : ", and apply them again if the old rows come back"));
-  return {};
+  std::erase_if(corrections, [&](const auto& holder) { return named.contains(holder.first); });
+  refuse("the scope", "corrected by", corrections,
+         change.files.empty() ? "" : ", and apply them again if the old rows come back");
+  return CheckNoLentRowsStay(table, draft, change, contents, workspace, named, problems);
 }
 
 Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents) {

@@ -40,7 +40,7 @@ Result<std::map<std::string, size_t>> FindMovedScopes(Table& table, const format
 // Adds a problem if rows that the change's terms stand for would stay in other files, unless it
 // allows that.
 Status CheckNoMovedRowsStay(Table& table, const format::Root& draft, const Change& change,
-                            Problems& problems);
+                            const Workspace& workspace, Problems& problems);
 
 // For a change that does allow it: the corrections of its scope stand by themselves from now on.
 Status ReleaseCorrections(const Change& change, const Terms& terms, rules::Contents& contents);

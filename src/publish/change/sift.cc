@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "publish/change/facts.h"
+#include "publish/change/lenders.h"
 #include "publish/change/moved_rows.h"
 #include "publish/change/verdicts.h"
 #include "publish/record/earlier_exports.h"
@@ -176,6 +177,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   }
   if (change.leaves_moved_rows) LACUNA_TRY(ReleaseCorrections(change, terms, contents));
   LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));
+  LACUNA_TRY(RecordLoans(table, change, terms, inputs, arrivals.files, contents));
   LACUNA_TRY(NoteUntold(arrivals.files, contents));
   arrivals.index_notes = contents.Notes();
   return arrivals;

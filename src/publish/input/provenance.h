@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -42,6 +43,8 @@ struct Ancestor {
   std::string family;
   Share share;          // if it has one
   bool is_cut = false;  // A deletion or a rewrite may have changed its rows on the way.
+  // Only in the first: the names whose corrected rows exports have put into the exported file.
+  std::set<std::string> lenders;
 };
 using Provenance = std::vector<Ancestor>;
 

@@ -6,7 +6,9 @@ namespace lacuna::publish {
 
 namespace {
 
-constexpr uint8_t kCut = 128;  // beside the role
+// Beside the role.
+constexpr uint8_t kHasLenders = 64;
+constexpr uint8_t kCut = 128;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ std::string EncodeProvenance(const Provenance& files) {
   for (const Ancestor& file : files) {
     out.String(file.name);
     out.Hash(file.id);
-    out.U8(static_cast<uint8_t>(file.role) + (file.is_cut ? kCut : 0));
+    out.U8(static_cast<uint8_t>(file.role) + (file.is_cut ? kCut : 0) +
+           (file.lenders.empty() ? 0 : kHasLenders));
     out.String(file.family);
     if (!file.family.empty()) {
       out.U64(file.share.set);
@@ -28,6 +31,8 @@ std::string EncodeProvenance(const Provenance& files) {
       out.U64(folder.column);
       out.U64(folder.value);
     }
+    if (!file.lenders.empty()) out.Varint(file.lenders.size());
+    for (const std::string& name : file.lenders) out.String(name);
   }
   return Base64Encode(out.view());
 }
@@ -41,13 +46,15 @@ Provenance DecodeProvenance(std::string_view text) {
     file.name = in.String();
     file.id = in.Hash();
     const uint8_t role = in.U8();
-    file.role = static_cast<Ancestor::Role>(role % kCut);
+    file.role = static_cast<Ancestor::Role>(role % kHasLenders);
     file.is_cut = role >= kCut;
     if (file.role > Ancestor::Role::kEarlier) in.Reject();
     file.family = in.String();
     if (!file.family.empty()) file.share = {in.U64(), in.U32(), in.U32(), in.U8() != 0};
     file.place.folders.resize(in.Count(2 * sizeof(uint64_t)));
     for (rules::Place::Folder& folder : file.place.folders) folder = {in.U64(), in.U64(), true};
+    for (size_t left = (role & kHasLenders) == 0 ? 0 : in.Count(1); left > 0; --left)
+      file.lenders.emplace(in.String());
   }
   return in.ok() ? files : Provenance();
 }

@@ -183,6 +183,11 @@ class Contents {
   // An export brings one of the `count` files of a family: see Share. True if all have come.
   Result<bool> NoteShare(const std::string& family, uint64_t set, uint32_t place, uint32_t count);
 
+  // By a name: the files that came with rows of it, which an export had put there.
+  using Loans = std::map<std::string, std::set<Published>>;
+  Result<Loans> ListLoans();
+  void SetLoan(const std::string& lender, const std::set<Published>& borrowers);
+
   enum class Intent : uint8_t { kOnce, kDuplicate };
   // A file of the version being drafted.
   Status Add(const Published& file, Place place, Intent intent);

@@ -76,6 +76,35 @@ Result<bool> Contents::NoteShare(const std::string& family, uint64_t set, uint32
   return places.size() == count;
 }
 
+Result<Contents::Loans> Contents::ListLoans() {
+  const std::string prefix = format::NoteName(kLoanPrefix);
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, prefix));
+  std::map<std::string_view, std::string_view> notes;
+  for (auto fresh = notes_.lower_bound(kLoanPrefix);
+       fresh != notes_.end() && fresh->first.starts_with(kLoanPrefix); ++fresh)
+    notes.insert(*fresh);
+  for (const format::Page::Name& record : records)
+    notes.emplace(std::string_view(record.name).substr(prefix.size() - 1), record.absorber_name);
+  Loans loans;
+  for (const auto& [key, note] : notes) {
+    ByteReader in(note);
+    const std::string lender(in.String());
+    while (!in.rest().empty()) loans[lender].insert({std::string(in.String()), in.Hash()});
+    if (!in.ok()) return format::BadTree("a note on an exported correction is malformed");
+  }
+  return loans;
+}
+
+void Contents::SetLoan(const std::string& lender, const std::set<Published>& borrowers) {
+  ByteWriter out;
+  out.String(lender);
+  for (const Published& file : borrowers) {
+    out.String(file.name);
+    out.Hash(file.id);
+  }
+  notes_[LoanKey(lender)] = out.Take();
+}
+
 Status Contents::Adopt(const Published& file, std::vector<Published> heirs,
                        const std::string& family) {
   LACUNA_ASSIGN(const std::string earlier_family, FamilyOf(file));

@@ -53,6 +53,11 @@ inline std::string UpsertKey(const Published& file) {
   return kUpsertPrefix + SuccessorsKey(file).substr(1);
 }
 
+inline constexpr const char* kLoanPrefix = "g";
+inline std::string LoanKey(const std::string& name) {
+  return kLoanPrefix + std::string(Sha256(name).view());
+}
+
 // A block of its own would part the few notes that every publish reads, and so cost it more pages.
 inline std::string SourceKey(const Path& source) {
   return "c" + std::string(Sha256(source.native()).view().substr(0, kSourceBytes));
