@@ -832,12 +832,14 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [The history checker excused too much](testing/checker-excused-too-much.md)
 - [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)
+- [A progress bar got into a test's output](testing/progress-bar-in-a-tests-output.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
 - [Rare failures that we tried to repeat](testing/rare-failures-tried-again.md)
 - [The check of upgrades compared two releases' sums](testing/sums-across-an-upgrade.md)
 - [A test ran three commands inside the head check's five seconds](testing/test-raced-head-check.md)
 - [Tests raced the origins' upkeep](testing/tests-raced-the-origins-upkeep.md)
 - [Tests felt each other through the disk](testing/tests-shared-a-disk.md)
+- [Tests that assumed who wins a race](testing/tests-that-assumed-a-winner.md)
 - [Tests took each other's ports](testing/tests-took-each-others-ports.md)
 - [Two tests failed rarely, and each hid a fault of the product](testing/two-rare-failures.md)
 - [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)

@@ -98,6 +98,7 @@ def test_a_scan_that_stops_early_reads_little_and_lets_python_exit(shared_cluste
     shared_cluster.publish("long", write(tmp_path / "1.parquet", a=pa.repeat(7, 30_000_000)))
     program = f"""
 import duckdb, lacuna, pyarrow, time
+duckdb.execute("SET enable_progress_bar = false")
 t = lacuna.connect({str(shared_cluster.host.config)!r}).dataset("long")
 batches = t.to_batches()
 next(batches), time.sleep(1)
