@@ -332,7 +332,7 @@ def test_rows_that_a_worker_sent_before_it_was_killed_for_memory_begin_no_answer
             os.kill(worker, signal.SIGCONT)
             run_until_moved(16_000)  # Only rows are that long.
             with contextlib.closing(start(host, rival, format="csv")) as growing:
-                growing.getresponse().read(10**7)
+                growing.getresponse()
                 wait_until(lambda: has_ended(worker), "the worker to be killed")
         _, *rows = reader.getresponse().read().split()
     assert sorted(map(int, rows)) == list(range(1_000_000))
