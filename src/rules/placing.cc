@@ -76,7 +76,10 @@ class Placing {
       } else if (comer.forebears) {
         positions.push_back(AmongForebears(comer));
       } else {
-        positions.push_back(Unstated(comer, previous));
+        const Position own = Unstated(comer, previous);
+        const bool goes_on = own.kind == Kind::kInPlace && previous &&
+                             previous->kind == Kind::kInPlace && HasLateRowsOfRun(i);
+        positions.push_back(goes_on ? *previous : own);
       }
     }
     for (size_t open = 0; open < positions.size(); ++open) {
@@ -115,6 +118,27 @@ class Placing {
         position = given_.staying ? InPlaceOf(place) : Position{Kind::kUnproved};
       }
     }
+  }
+
+  // Whether no leaver tells the file's place among the deleted rows, and its times come next after
+  // those of the file that was given before it.
+  bool HasLateRowsOfRun(size_t i) const {
+    if (!given_.deletes_one_run || !given_.has_times) return false;
+    const Spans& own = given_.comers[i].spans;
+    const Spans& last = given_.comers[i - 1].spans;
+    const auto is_before = [](const Spans& a, const Spans& b) {
+      return OnAllClocks(a, b, [](Span x, Span y) { return x.max < y.min; });
+    };
+    const auto says_nothing = [&](const Leaver& leaver) {
+      return (leaver.is_spread && leaver.keeps_rows) || is_before(leaver.spans, own) ||
+             is_before(own, leaver.spans);
+    };
+    const auto lies_between = [&](const Comer& other) {
+      return &other.spans != &own && &other.spans != &last && !is_before(other.spans, last) &&
+             !is_before(own, other.spans);
+    };
+    return is_before(last, own) && std::ranges::all_of(given_.leavers, says_nothing) &&
+           std::ranges::none_of(given_.comers, lies_between);
   }
 
   Position Replacing(size_t i, std::optional<Position> previous) {

@@ -26,6 +26,7 @@ struct Leaver {
   Spans spans;
   // Its spans include rows that stand elsewhere, as those of a correction or a merged file do.
   bool is_spread = false;
+  bool keeps_rows = false;
 };
 
 struct Comer {
@@ -44,7 +45,8 @@ struct Arrangement {
   std::vector<Leaver> leavers;  // in the table's order
   std::vector<Comer> comers;    // as given
   Spans table;
-  bool has_times = false;  // The clocks are no mere integers.
+  bool has_times = false;        // The clocks are no mere integers.
+  bool deletes_one_run = false;  // No row that stays lies between two that a deletion takes.
   // These three take a listing of the table, so they are left out until a place is unproved.
   std::optional<std::vector<Spans>> staying;
   bool cuts_merged = false;  // Some rows that stay are in a merged file that `staying` lacks.

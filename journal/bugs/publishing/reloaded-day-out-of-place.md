@@ -31,13 +31,14 @@ may be inside a merged file that the command has no leave to cut, and other move
 
 **Cost.** A publish that cuts a merged file in a corrected table reads its list of parts up to twice more.
 
-**Still open.** After a re-sort that scatters a wholly corrected day, its reload's new rows go last. Beside a deletion, a file
-that overlaps none of the deleted ones takes the place of the first.
+**Still open.** After a re-sort that scatters a wholly corrected day, its reload's new rows go last. Beside a deletion of rows
+that lie apart, a file that overlaps none of the deleted ones takes the place of the first.
 
 **Test.** tests/e2e/publish/test_reloading_corrected_spans.py.
 
-**Made by the last repair, and open.** A third tester (a model) reloaded a day in two files, after an upsert of its first row and a re-sort. The file with only
-later rows goes before the other. It probably follows only a file that replaces the same one. The repair stays, since it mends more common orders. The test in
-tests/e2e/publish/test_open_places.py is expected to fail.
+**Made by the last repair.** A third tester (a model) reloaded a day in two files, after an upsert of its first row and a merge. The file with only later rows went
+before the other: it overlapped only the merged file, and so went to that one's first deleted correction. If a deletion takes one run of rows, such a file now follows
+the one whose times come just before its own. That costs a deletion with several new files one more reading of the moves.
 
-A plain compaction does the same. In a table without times, such a day's first file can also go last. Both were right before these repairs, and wrong in 0.4.0.
+In a table without times, such a day's first file can still go last, where a second integer column has new values. Nothing that the table records tells it from
+a window's next file, so we left it. Its test in tests/e2e/publish/test_open_places.py is expected to fail. Both orders were wrong in 0.4.0 too.

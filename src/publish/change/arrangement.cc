@@ -38,7 +38,7 @@ class Arranger {
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
     const std::vector<rules::Published> leaving = ListLeaving(holders);
     LACUNA_ASSIGN(const auto places,
-                  FindPositions(table_, head_, change_, arrivals, leaving, entries));
+                  FindPositions(table_, head_, change_, removed_, arrivals, leaving, entries));
     LACUNA_TRY(NoteReplacements(table_, head_, change_,
                                 {removed_, arrivals, leaving, entries, places}, workspace,
                                 edit_.notes));

@@ -93,8 +93,11 @@ Status RecordLoans(Table& table, const Change& change, const Terms& terms,
                    rules::Contents& contents) {
   Loans brought;
   AddListedLoans(taken, brought);
-  if (change.based_on)
-    LACUNA_TRY(AddLoansOfRewrite(*change.based_on, table, inputs, taken, brought));
+  if (change.based_on) {
+    const Status added = AddLoansOfRewrite(*change.based_on, table, inputs, taken, brought);
+    // It may be the way on from a version that has lost its moves.
+    if (!added.ok() && added.error().reason != Reason::kNotHere) return added;
+  }
   if (brought.empty() && change.terms.empty()) return {};
   LACUNA_ASSIGN(Loans loans, contents.ListLoans());
   for (const std::string& name : SortLenders(change, terms, loans).ended) {

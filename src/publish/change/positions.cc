@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "format/columns/widening.h"
+#include "format/moves/move_pages.h"
 #include "publish/change/facts.h"
 #include "publish/change/moved_keys.h"
 #include "publish/change/moved_rows.h"
@@ -88,6 +90,28 @@ Status AddStaying(Table& table, const format::Root& clocks,
   return {};
 }
 
+Result<bool> DeletesOneRun(Table& table, const format::Tree& tree, const Removed& removed) {
+  const auto names = std::views::keys(removed.chosen);
+  LACUNA_ASSIGN(const auto files,
+                LocateFiles(tree, table, std::vector(names.begin(), names.end())));
+  const Result<format::Moves> moves = format::LoadMoves(tree, table);
+  if (!moves.ok())
+    return moves.error().reason == Reason::kNotHere ? Result<bool>(false) : moves.error();
+  std::vector<format::Marks::Run> indexes;
+  for (const format::LocatedFile& file : files) {
+    const format::Marks& rows = removed.chosen.at(file.entry.name).rows;
+    const format::Marks own = rows.AfterErasing(file.entry.marks).Shifted(file.rows_before);
+    std::ranges::copy(own.runs(), std::back_inserter(indexes));
+  }
+  const format::Marks deleted = format::Marks::OfRuns(std::move(indexes));
+  std::vector<format::Marks::Run> numbers;
+  for (const auto& [rows, number, move] : moves->StretchesAt({0, tree.summary.rows})) {
+    const format::Marks some = deleted.Slice(rows).Shifted(number);
+    std::ranges::copy(some.runs(), std::back_inserter(numbers));
+  }
+  return format::Marks::OfRuns(std::move(numbers)).runs().size() == 1;
+}
+
 // Many files may share one long list.
 void AddForebears(const Change& change, std::span<const FileEntry> entries,
                   const std::map<std::string_view, size_t>& leavers,
@@ -124,7 +148,8 @@ Error PlaceInDoubt(const Change& change, const StagedFile& file, const std::stri
 }  // namespace
 
 Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head,
-                                          const Change& change, const Arrivals& arrivals,
+                                          const Change& change, const Removed& removed,
+                                          const Arrivals& arrivals,
                                           std::span<const rules::Published> leaving,
                                           std::span<const FileEntry> entries) {
   std::vector<Placed> places(entries.size());
@@ -140,8 +165,12 @@ Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head
     arrangement.has_times = column.type == "DATE" || column.type.starts_with("TIMESTAMP");
   }
   LACUNA_TRY(AddLeavers(table, clocks, terms, leaving, change.deletes(), arrangement));
+  if (change.deletes() && !change.upserts() && entries.size() > 1) {
+    LACUNA_ASSIGN(arrangement.deletes_one_run, DeletesOneRun(table, head.tree, removed));
+  }
   LACUNA_ASSIGN(const auto scopes, FindMovedScopes(table, head, change, terms));
   for (size_t i = 0; i < leaving.size(); ++i) {
+    arrangement.leavers[i].keeps_rows = removed.thinned.contains(leaving[i].name);
     if (scopes.contains(leaving[i].name)) arrangement.leavers[i].term = scopes.at(leaving[i].name);
   }
 

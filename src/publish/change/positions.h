@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "publish/change/removals.h"
 #include "publish/change/sift.h"
 #include "rules/record/contents.h"
 
@@ -20,7 +21,8 @@ struct Placed {
 // `head`, merged or not, in its order. Fails with kConflict (place_in_doubt) where neither the
 // command nor the bounds tell.
 Result<std::vector<Placed>> FindPositions(Table& table, const format::Root& head,
-                                          const Change& change, const Arrivals& arrivals,
+                                          const Change& change, const Removed& removed,
+                                          const Arrivals& arrivals,
                                           std::span<const rules::Published> leaving,
                                           std::span<const format::FileEntry> entries);
 

@@ -237,3 +237,35 @@ def test_a_window_removes_a_reloaded_day_after_a_resort(desk):
     desk.run("compact @ --sort-by ts")
     desk.publish(f"{write(desk, '6.parquet', day(6))} --remove d1/ --split-compacted")
     assert desk.column("id") == WEEK[3:] + day(6)
+
+
+@pytest.mark.parametrize(
+    ("upkeep", "fixed"),
+    [
+        ("log @", [21, 22, 41]),
+        ("compact @", [13, 21]),
+        ("compact @", day(2)),
+        ("compact @ --sort-by id", [21]),
+    ],
+)
+@pytest.mark.parametrize("name", ["p", "q"])
+def test_a_file_of_late_rows_follows_the_rest_of_its_day(desk, upkeep, fixed, name):
+    correct(desk, fixed, upkeep)
+    write(desk, f"again/d2/{name}.parquet", day(2), 2)
+    write(desk, "again/d2/r.parquet", [28], 2)
+    desk.publish("./again --delete-where day(ts)=2 --split-compacted")
+    assert desk.column("id") == sorted([*WEEK, 28])
+
+
+def test_it_follows_the_last_file_of_a_span(desk):
+    correct(desk, [51])
+    rows = reload(desk, {1: day(1), 2: day(2), 3: [28]}, "--delete-where day(ts)<3")
+    assert desk.column("id") == sorted([*rows, *day(3)])
+
+
+def test_it_follows_no_file_of_another_span(desk):
+    correct(desk, [51], "compact @")
+    write(desk, "again/d1/p.parquet", day(1), 2)
+    write(desk, "again/d5/r.parquet", [53], 2)
+    desk.publish("./again --delete-where 'id < 20 OR id = 53' --split-compacted")
+    assert desk.column("id") == WEEK
