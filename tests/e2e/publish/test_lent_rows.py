@@ -231,3 +231,22 @@ def test_its_refusal_does_not_hide_a_later_correction(desk, day):
     else:
         desk.run(f"{command} --remove later.parquet")
         assert desk.column("id") == [10, 11, 30, 31]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record ties the two loads")
+def test_it_stands_for_them_after_a_rewrite_that_names_no_basis(desk):
+    correct(desk, [20])
+    rewrite_each(desk)
+    desk.publish("./out --replace-all")
+    write(desk, "job/fixes/fix.parquet", [20], 2)
+    desk.run("publish @ ./job --replace fixes/", check=False)
+    assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only their rows are counted")
+def test_a_newer_correction_of_fewer_rows_does_not_pass_for_a_rewrite_either(desk):
+    correct(desk, [20, 40])
+    refresh(desk)
+    write(desk, "job/fixes/fix.parquet", [20], 2)
+    desk.run("publish @ ./job --replace fixes/ --based-on 3", check=False)
+    assert desk.column("id").count(20) == 1
