@@ -137,15 +137,22 @@ def test_the_cache_takes_no_room_that_an_upload_was_promised(bucket, make_tier):
     ticks.append(files=20, rows=ROWS_PER_MB)
     with contextlib.closing(begin_upload(cluster, 27_000_000)) as upload:
         upload.send(bytes(15_000_000))
-        wait_until(
-            lambda: shutil.disk_usage(disk).used > 16_000_000 > 8 * total(cluster, "whole_bytes"),
-            "the upload",
-        )
+
+        def trickle():
+            """An origin gives up on an upload that is silent for 10 seconds."""
+            upload.send(bytes(1))
+            time.sleep(0.1)
+
+        def has_arrived():
+            return shutil.disk_usage(disk).used > 16_000_000 > 8 * total(cluster, "whole_bytes")
+
         free = set()
-        with Repeating(lambda: free.add(shutil.disk_usage(disk).free)):
-            ticks.assert_latest()
+        with Repeating(trickle) as trickled:
+            wait_until(has_arrived, "the upload")
+            with Repeating(lambda: free.add(shutil.disk_usage(disk).free)):
+                ticks.assert_latest()
         assert min(free) >= 12_000_000
-        upload.send(bytes(12_000_000))
+        upload.send(bytes(12_000_000 - trickled.rounds))
         assert json.load(upload.getresponse())["code"] == "corrupt"
 
 
