@@ -136,8 +136,9 @@ void Portals::EndCursors(const Portal& statement) {
   }
   std::erase_if(portals_, [&](const auto& entry) {
     const Portal& cursor = entry.second;
-    return cursor.held &&
-           (statement.tag == "DISCARD ALL" || (statement.tag == "ROLLBACK" && !cursor.committed));
+    if (!cursor.held)
+      return &cursor != &statement && (statement.tag == "COMMIT" || statement.tag == "ROLLBACK");
+    return statement.tag == "DISCARD ALL" || (statement.tag == "ROLLBACK" && !cursor.committed);
   });
 }
 
