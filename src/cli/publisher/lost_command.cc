@@ -23,6 +23,7 @@ struct Loss {
   std::set<std::string> filters;  // By their files' names.
 
   bool breaks_version() const { return !files.empty() || damage.has_lost_pages(); }
+  bool empty() const { return !breaks_version() && filters.empty(); }
 };
 
 Result<Loss> LossOf(net::Tier& tier, const net::Version& version) {
@@ -33,6 +34,21 @@ Result<Loss> LossOf(net::Tier& tier, const net::Version& version) {
   for (auto& file : std::exchange(damage.files, {})) entries.push_back(std::move(file.entry));
   LACUNA_ASSIGN(auto filters, publish::ListLostFilters(table, entries, damage.silent));
   return Loss{version, std::move(damage), std::move(files), std::move(filters)};
+}
+
+// A head can expire while it is looked at, and what is then freed is no loss.
+Result<Loss> LossOfHead(net::Tier& tier, const net::Version& listed) {
+  LACUNA_ASSIGN(Loss first, LossOf(tier, listed));
+  if (first.empty()) return first;
+  publish::Table table(tier, listed.token.table, "");
+  return table.OnLiveHead([&]() -> Result<Loss> {
+    LACUNA_ASSIGN(const net::Version head, table.Resolve(""));
+    LACUNA_ASSIGN(Loss loss, head.token == listed.token ? first : LossOf(tier, head));
+    Error freed = Fail(Code::kMissing, Reason::kNotHere,
+                       "{} expired while it was checked; try again", head.token.ToString());
+    if (!loss.empty() && table.IsHeadFreed(freed)) return freed;
+    return loss;
+  });
 }
 
 Json JsonOf(const Loss& loss) {
@@ -98,8 +114,9 @@ Status RunLost(PublisherSession& session, const LostArguments& arguments) {
   LACUNA_ASSIGN(const auto versions, VersionsAskedFor(session, arguments));
   Json damaged = Json::array();
   for (const net::Version& version : versions) {
-    LACUNA_ASSIGN(const Loss loss, LossOf(session.table().tier(), version));
-    if (!loss.breaks_version() && loss.filters.empty()) continue;
+    const auto loss_of = arguments.version.empty() ? LossOfHead : LossOf;
+    LACUNA_ASSIGN(const Loss loss, loss_of(session.table().tier(), version));
+    if (loss.empty()) continue;
     damaged.push_back(JsonOf(loss));
     if (arguments.json) continue;
     const std::string prefix = arguments.table.empty() ? version.token.table + "\t" : "";

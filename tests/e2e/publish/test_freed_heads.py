@@ -67,3 +67,17 @@ def test_a_removal_whose_head_is_freed_takes_no_later_file(cluster, tmp_path):
         errors.append(process.errors)
         assert values(cluster, table) == [1, 9]
     assert any("looking up its removals has expired" in error for error in errors), errors
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("table", [[], ["t"]])
+def test_a_freed_head_is_not_called_lost(cluster, tmp_path, table):
+    digest = cluster.publish("t", write(tmp_path / "a.parquet", x=[1])).rpartition("-")[2]
+    (root,) = (cluster.origin.data / "blobs/t").glob(f"{digest}*")
+    # A census is the call that ends in the table's name.
+    with held_at_step(cluster, 0, "lost", *table, only="t") as process:
+        assert process.held
+        cluster.publish("t", write(tmp_path / "b.parquet", x=[2]), "--replace-all")
+        cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+        wait_until(lambda: not root.exists(), "the head to be freed")
+    assert process.returncode == 0 and "nothing is lost" in process.errors, process.errors
