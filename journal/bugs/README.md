@@ -353,6 +353,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Long histories outgrew etcd and the reader of a backup](origins/entries-too-large.md)
 - [Erased rows stayed in an origin's cache](origins/erased-rows-stayed-in-the-cache.md)
 - [etcd kept a revoked origin's open connections](origins/etcd-keeps-revoked-connections.md)
+- [A version that expired was taken for lost](origins/expired-version-taken-for-lost.md)
 - [`expire` could not make room on a disk with no byte left](origins/expiry-on-full-disks.md)
 - [A mend that failed had committed its removal](origins/failed-mend-committed-its-removal.md)
 - [A folder's publish waits for a slow bucket](origins/folder-publish-waits-for-slow-bucket.md)
@@ -672,6 +673,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [`OVER ()` sorted a whole join for its first five rows](sql/numbered-join-ignores-limit.md)
 - [An expression failed on the rows before an OFFSET](sql/offset-feeds-nulls.md)
 - [Some zones were an hour off since the autumn of 2026](sql/old-zone-rules.md)
+- [Three late finds in SQL](sql/open-in-0.5.0.md)
 - [Outer ASOF and range joins turned values into nulls](sql/outer-join-stale-nulls.md)
 - [A left join with a further test compares every pair](sql/outer-join-tests-every-pair.md)
 - [An excluded outlier wrapped a bound, and pruning lost rows](sql/outlier-wraps-bounds.md)
@@ -741,6 +743,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An `AT` clause failed a snapshot](postgres/at-failed-a-snapshot.md)
 - [A cast guessed the days of a sum of nanosecond spans](postgres/cast-guessed-a-spans-days.md)
 - [A cursor outlasted a rollback to an earlier savepoint](postgres/cursor-outlasted-its-savepoint.md)
+- [A cursor outlived its transaction](postgres/cursor-outlived-its-commit.md)
 - [Days of nanoseconds were added as hours](postgres/days-of-nanoseconds-were-hours.md)
 - [`to_char` was answered with the advice `to_hours`](postgres/false-advice.md)
 - [A user over TCP read the private views of the port's owner](postgres/guests-got-the-owners-views.md)

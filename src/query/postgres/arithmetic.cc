@@ -60,14 +60,15 @@ void Widen(ClientContext& context, ExpressionPtr& value, const LogicalType& othe
 // A column may, since its source is not traced.
 bool MayHaveGuessedDays(const duck::Expression& span) {
   const auto* call = dynamic_cast<const duck::BoundFunctionExpression*>(&span);
-  if (call != nullptr && call->function.name == "__pg_in_days") return false;
+  if (span.return_type.IsNumeric() || (call != nullptr && call->function.name == "__pg_in_days"))
+    return false;
   bool may = span.return_type == DurationType();
   bool is_leaf = true;
   duck::ExpressionIterator::EnumerateChildren(span, [&](const duck::Expression& part) {
     is_leaf = false;
     may = may || MayHaveGuessedDays(part);
   });
-  return may || (is_leaf && !span.IsFoldable() && !span.return_type.IsNumeric());
+  return may || (is_leaf && !span.IsFoldable());
 }
 
 void RefuseDaysInAZone(ClientContext& context, const LogicalType& time, ExpressionPtr& span) {
@@ -186,7 +187,8 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
   }
   if (IsSpan(a) && IsSpan(b) && result->return_type == DurationType())
     QueryState::Of(context).has_added_spans = true;
-  if (scales && result->return_type == DurationType())
+  // A whole part of a difference has the days that a cast gives it.
+  if (scales && result->return_type == DurationType() && !(operation == "/" && IsInteger(b)))
     QueryState::Of(context).has_scaled_spans = true;
   if (a == LogicalType::DATE && b == a)
     return PlainCast(context, std::move(result), LogicalType::INTEGER);

@@ -1,5 +1,6 @@
 #include "query/postgres/plan.h"
 
+#include <algorithm>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -128,18 +129,27 @@ bool HasDuration(const LogicalType& type) {
       type, [](const LogicalType& part) { return part == DurationType(); });
 }
 
+bool MayHaveMonths(const duck::Value& spans) {
+  if (spans.IsNull()) return false;
+  if (spans.type() == LogicalType::INTERVAL) return duck::IntervalValue::Get(spans).months != 0;
+  return spans.type().id() != LogicalTypeId::LIST ||
+         std::ranges::any_of(duck::ListValue::GetChildren(spans), MayHaveMonths);
+}
+
+void KeepMonthsOutOfItems(duck::ClientContext& context, const duck::Expression& spans) {
+  if (!duck::TypeVisitor::Contains(spans.return_type, LogicalTypeId::INTERVAL)) return;
+  if (const auto read = ConstantValue(context, spans); read && !MayHaveMonths(*read)) return;
+  throw duck::NotImplementedException(
+      "beside nanoseconds a month in an array or a row would be 30 days; cast the other side's "
+      "items to INTERVAL");
+}
+
 // A month is 30 days only in a comparison, and not once it is a value that can be added.
 void KeepMonthsOut(duck::ClientContext& context, ExpressionPtr& value) {
   BoundCastExpression* cast = AsCast(*value);
   if (cast == nullptr || IsOfDefinition(*cast) || !HasDuration(cast->return_type)) return;
   ExpressionPtr& span = cast->child;
-  if (cast->return_type != DurationType()) {
-    if (!duck::TypeVisitor::Contains(span->return_type, LogicalTypeId::INTERVAL)) return;
-    throw duck::NotImplementedException(
-        "beside nanoseconds a month in a %s would be 30 days; cast the other side's items to "
-        "INTERVAL",
-        span->return_type.ToString());
-  }
+  if (cast->return_type != DurationType()) return KeepMonthsOutOfItems(context, *span);
   if (IsUntyped(*span)) {
     const auto read =
         ConstantValue(context, *PlainCast(context, span->Copy(), LogicalType::INTERVAL));

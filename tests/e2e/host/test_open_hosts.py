@@ -205,3 +205,12 @@ def test_the_greatest_long_text_of_many_groups_spills(make_cluster):
     host = make_cluster(memory_limit="400M", threads=1, disk_budget="2G").host
     groups = "SELECT max(repeat('a', 1000) || range) AS ref FROM range(500_000) GROUP BY range // 1"
     assert host.query(f"SELECT count(DISTINCT length(ref)) FROM ({groups})").get("rows") == [[6]]
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes a list for each row")
+def test_a_window_of_few_distinct_texts_takes_little_memory(make_cluster):
+    host = make_cluster(memory_limit="300M", threads=1).host
+    venues = "string_agg(DISTINCT 'v' || range % 5, ',') OVER (PARTITION BY range % 3001)"
+    sql = f"SELECT max(venues) FROM (SELECT {venues} AS venues FROM range(5_000_000))"
+    assert host.query(sql).get("rows") == [["v0,v1,v2,v3,v4"]]

@@ -24,3 +24,19 @@ def test_a_value_is_spelt_as_by_postgresql(shared_cluster, value, text):
     with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
         result = db.pgconn.exec_(f"SELECT {value}".encode())
         assert result.ntuples and result.get_value(0, 0) == text.encode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the guards miss these forms")
+@pytest.mark.parametrize(
+    ("time", "text"),
+    [
+        ("a + ((b - a) * 2)::text::interval", "2024-03-10 19:00:00-04"),
+        ("a::timestamp + (ARRAY[b - a] || '{1 month}')[2]", "2024-04-09 12:00:00-04"),
+    ],
+)
+def test_a_span_beside_nanoseconds_keeps_its_units_or_is_refused(shared_cluster, time, text):
+    times = "SELECT '2024-03-09 17:00Z'::TIMESTAMPTZ_NS a, '2024-03-10 08:00Z'::TIMESTAMPTZ_NS b"
+    with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
+        db.execute("SET TimeZone = 'America/New_York'")
+        result = db.pgconn.exec_(f"SELECT ({time})::timestamptz::text FROM ({times}) t".encode())
+        assert not result.ntuples or result.get_value(0, 0) == text.encode()

@@ -597,6 +597,13 @@ def test_a_rollback_to_a_savepoint_closes_the_cursors_since(pair):
     assert answer(pair[0], "FETCH 1 FROM c") == REFUSED
 
 
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+def test_a_cursor_ends_with_its_transaction_though_the_message_goes_on(pair, end):
+    declare = "DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id"
+    for sql in ("BEGIN", declare, "FETCH 1 FROM c", f"{end}; BEGIN", declare, "FETCH 1 FROM c"):
+        assert_alike(pair, sql)
+
+
 @pytest.mark.parametrize(
     ("call", "other"),
     [
@@ -716,6 +723,9 @@ def test_a_short_sum_of_nanosecond_spans_hides_no_day_where_clocks_change(pair, 
     [
         "SELECT a + (b - a)::interval, ((b - a) * 2)::interval > '0' FROM times",
         "SELECT a + d::interval, d > '0' FROM (SELECT a, b - a AS d FROM times) s",
+        "SELECT a + ((b - a) / 2)::interval, true FROM times",
+        "SELECT a + ((b + INTERVAL '23 hours' - a) / 2)::interval, true FROM times",
+        "SELECT a + extract(hour FROM b) * INTERVAL '1 hour', ((b - a) * 2)::interval > '0' FROM times",
         "SELECT min(a) + INTERVAL '1 day', avg(b - a)::interval > '0' FROM times",
         "SELECT a + INTERVAL '1 day', d > '0' FROM times, (SELECT sum(b - a)::interval AS d FROM times) s",
     ],
@@ -741,6 +751,9 @@ def test_days_that_are_known_are_added_beside_a_cast_of_nanoseconds(pair, sql):
         ("SELECT (a + (coalesce(CASE WHEN b > a THEN ARRAY[b - a] END, ARRAY[INTERVAL '1 month']))[1])::date FROM times", True),
         ("SELECT max(a + d[1])::date FROM times, (SELECT ARRAY[b - a] AS d FROM times UNION ALL SELECT ARRAY[INTERVAL '1 month']) u", True),
         ("SELECT (a + (ARRAY[b - a, INTERVAL '3 days'])[2])::date FROM times", False),
+        ("SELECT (a + (ARRAY[b - a] || ARRAY[INTERVAL '3 days'])[2])::date FROM times", False),
+        ("SELECT array_length(coalesce(array_agg(b - a), '{}'::interval[]), 1) FROM times", False),
+        ("SELECT array_length(coalesce(array_agg(b - a), '{}'), 1) FROM times", False),
         ("SELECT (a + coalesce(b - a, '3 days'))::date FROM times", False),
         ("SELECT (a + coalesce(b - a, INTERVAL '3 days'))::date FROM times", False),
         ("SELECT a - a < INTERVAL '1 month', a - a IN (INTERVAL '1 month', '2 months') FROM times", False),

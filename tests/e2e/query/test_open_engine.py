@@ -104,3 +104,21 @@ def test_a_join_by_ids_fetches_no_more_than_explain_allows(shared_cluster, tmp_p
 def test_a_value_that_meets_another_type_keeps_its_digits_or_fails(shared_cluster, value, text):
     done = shared_cluster.host.run("query", f"SELECT {value}", "--format=csv", check=False)
     assert done.returncode != 0 or done.stdout.splitlines()[1] == text
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it may stand for a far time")
+def test_an_open_end_can_follow_nanoseconds_that_were_computed(shared_cluster):
+    made = "SELECT to_timestamp(range) AS ts FROM range(1)"
+    times = f"{made} UNION ALL SELECT '2024-01-02'::TIMESTAMPTZ_NS"
+    sql = f"SELECT coalesce(lead(ts) OVER (ORDER BY ts), 'infinity')::VARCHAR FROM ({times})"
+    assert ["infinity"] in shared_cluster.host.rows(sql)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an item's place sorts before ties")
+def test_the_items_of_tied_rows_stay_together_in_a_correlated_subquery(shared_cluster, tmp_path):
+    rows = pa.table({"ts": [2, 2], "sym": ["A", "A"], "items": [[1, 2], [3, 4]]})
+    publish_rows(shared_cluster, tmp_path, "baskets", rows)
+    items = "SELECT unnest(items) FROM (FROM baskets WHERE sym = s ORDER BY ts DESC LIMIT 3)"
+    assert shared_cluster.host.rows(f"SELECT ARRAY({items}) FROM (VALUES ('A')) v(s)") == [
+        [[1, 2, 3, 4]]
+    ]
