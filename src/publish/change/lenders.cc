@@ -27,7 +27,11 @@ InScope SortLenders(const Change& change, const Terms& terms, const Loans& loans
   std::set<Published> brought;
   for (const StagedFile& file : change.files) {
     brought.insert({file.entry.name, file.published_id()});
-    for (const Ancestor& each : AncestorsOf(file)) brought.insert({each.name, each.id});
+    for (const Ancestor& each : AncestorsOf(file)) {
+      brought.insert({each.name, each.id});
+      // The file may have come without some of its folders.
+      if (each.name == file.parts.front().name) brought.insert({file.entry.name, each.id});
+    }
   }
   std::set<std::string_view> returning;
   std::set<std::optional<size_t>> rewritten;
@@ -66,6 +70,25 @@ Result<bool> RewriteGainsRows(Table& table, const format::Tree& tree, const Chan
   return gain > 0;
 }
 
+// Of the names that exported files among the change's list as lenders, those that it takes out by
+// name or beside other rows, and not for the rest that the same export has.
+std::set<std::string> FindLendersBehindNewFiles(const Change& change) {
+  std::vector<const StagedFile*> exported;
+  bool brings_others = false;
+  for (const StagedFile& file : change.files) {
+    if (file.exported) exported.push_back(&file);
+    brings_others |= !file.exported && !file.intent.appends && file.entry.live_rows() > 0;
+  }
+  Loans loans;
+  AddListedLoans(exported, loans);
+  for (const StagedFile* file : exported) loans.erase(file->entry.name);
+  std::set<std::string> names;
+  for (const auto& [name, borrowers] : loans) {
+    if (brings_others || change.terms.contains(name)) names.insert(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Result<std::map<std::string, std::set<Published>>> FindLentRows(
@@ -79,11 +102,15 @@ Result<std::map<std::string, std::set<Published>>> FindLentRows(
   std::map<std::string, std::set<Published>> lent;
   if (ended.empty()) return lent;
   LACUNA_ASSIGN(const auto upserts, contents.ListUpserts());
+  const std::set<std::string> lent_again = FindLendersBehindNewFiles(change);
   for (const std::string& name : ended) {
-    // A borrower's own term answers for all its rows.
-    std::erase_if(loans.at(name), [&](const Published& file) { return terms.Of(file.name); });
-    LACUNA_ASSIGN(lent[name],
-                  FollowBorrowers(loans.at(name), draft.tree, table, contents, upserts));
+    std::set<Published>& borrowers = loans.at(name);
+    if (lent_again.contains(name)) lent[name] = borrowers;
+    // Otherwise a borrower's own term answers for all its rows.
+    std::erase_if(borrowers, [&](const Published& file) { return terms.Of(file.name); });
+    LACUNA_ASSIGN(std::set<Published> staying,
+                  FollowBorrowers(borrowers, draft.tree, table, contents, upserts));
+    lent[name].merge(staying);
   }
   return lent;
 }

@@ -1,7 +1,6 @@
 #include "publish/record/lent_rows.h"
 
 #include <algorithm>
-#include <ranges>
 #include <string_view>
 #include <vector>
 
@@ -12,6 +11,22 @@ namespace lacuna::publish {
 
 using rules::Contents;
 using rules::Published;
+
+namespace {
+
+// A publish may start above the top of an export, or below it. A lender outside the folder at which
+// it starts may come by another, from its own folder or from the top.
+std::set<std::string> NamesInTable(const std::string& lender, const StagedFile& borrower) {
+  const std::string& in_export = borrower.parts.front().name;
+  auto left_out = std::ranges::count(in_export, '/') - std::ranges::count(borrower.entry.name, '/');
+  if (left_out <= 0) return {FoldersAboveExport(borrower.entry.name, borrower.parts) + lender};
+  size_t start = 0;
+  for (; left_out > 0 && lender.find('/', start) != std::string::npos; --left_out)
+    start = lender.find('/', start) + 1;
+  return {lender, lender.substr(start)};
+}
+
+}  // namespace
 
 Result<std::set<Published>> FollowBorrowers(const std::set<Published>& borrowers,
                                             const format::Tree& tree, format::PageSource& pages,
@@ -56,9 +71,11 @@ Result<Lenders> FindLenders(const format::Root& root, format::PageSource& pages)
 void AddListedLoans(std::span<const StagedFile* const> files, Contents::Loans& loans) {
   for (const StagedFile* file : files) {
     if (file->parts.empty()) continue;
-    const std::string above = FoldersAboveExport(file->entry.name, file->parts);
-    for (const std::string& lender : file->parts.front().lenders)
-      loans[above + lender].insert({file->entry.name, file->published_id()});
+    for (const std::string& lender : file->parts.front().lenders) {
+      for (const std::string& name : NamesInTable(lender, *file)) {
+        if (name != file->entry.name) loans[name].insert({file->entry.name, file->published_id()});
+      }
+    }
   }
 }
 

@@ -157,6 +157,41 @@ def test_a_newer_correction_does_not_pass_for_a_rewrite_of_the_rest(desk):
     desk.refused("publish @ ./job --replace fixes/fix.parquet --based-on 3", LENT)
 
 
+@pytest.mark.parametrize(
+    ("name", "given"),
+    [
+        ("d3/fix.parquet", "./out/d3"),
+        ("fixes/fix.parquet", "./out/d3/a.parquet ./out/fixes/fix.parquet"),
+    ],
+)
+def test_so_does_the_name_that_it_has_without_its_folder(desk, name, given):
+    correct(desk, [30], name)
+    export(desk)
+    desk.table += "_copy"
+    desk.publish(given)
+    newer = write(desk, "fix.parquet", [30], 2)
+    desk.refused(f"publish @ {newer} --replace fix.parquet", LENT)
+
+
+@pytest.mark.parametrize("change", ["./out/fixes --replace", "--remove"])
+def test_it_does_not_leave_with_a_day_whose_export_comes_back(desk, change):
+    correct(desk, [20])
+    refresh(desk)
+    write(desk, "out/fixes/fix.parquet", [20], 2)
+    day = "--base ./out --replace d2/"
+    desk.refused(f"publish @ ./out/d2 {change} fixes/fix.parquet {day}", LENT)
+
+
+@pytest.mark.parametrize("steps", [[refresh], [refresh, merge]])
+def test_a_days_export_may_take_the_place_of_it_and_the_day(desk, steps):
+    correct(desk, [20], "day=2/fix.parquet", "day={}")
+    for step in steps:
+        step(desk)
+    export(desk, "--where day=2")
+    desk.publish("./out --replace day=2/")
+    assert desk.column("id") == DAYS
+
+
 def test_once_the_rows_are_left_the_name_starts_afresh(desk):
     correct(desk, [20])
     refresh(desk)
@@ -250,3 +285,15 @@ def test_a_newer_correction_of_fewer_rows_does_not_pass_for_a_rewrite_either(des
     write(desk, "job/fixes/fix.parquet", [20], 2)
     desk.run("publish @ ./job --replace fixes/ --based-on 3", check=False)
     assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="its lent rows may have changed too")
+def test_a_copy_takes_a_later_export_of_the_rest_alone(desk):
+    correct(desk, [20, 40, 41])
+    source = desk.table
+    copy(desk)
+    desk.table = source
+    desk.publish("--delete-where id=40")
+    export(desk)
+    desk.table += "_copy"
+    desk.publish("./out/fixes --base ./out --replace fixes/")
