@@ -338,9 +338,9 @@ Status CheckNoLentRowsStay(Table& table, const format::Root& draft, const Change
     refused.insert(term);
     problems.Check(name,
                    Fail(Code::kConflict, Reason::kRowsInDoubt,
-                        "an export wrote its rows into the files that they corrected, so they "
-                        "would stay in files such as '{}'. Change them with --upsert-by, or "
-                        "take them out with --delete-keys. To leave them: `{}`",
+                        "an export or a rewrite may have put its rows into the files that they "
+                        "corrected, such as '{}', which would stay. Change them with --upsert-by, "
+                        "or take them out with --delete-keys. To leave them: `{}`",
                         holders.begin()->second, Leaving(change).Text()));
   }
   return {};

@@ -7,7 +7,7 @@ import pytest
 
 from support.desk import desk as desk
 
-LENT = "an export wrote its rows"
+LENT = "put its rows into the files that they corrected"
 DAYS = [10, 11, 20, 21, 30, 31]
 
 
@@ -297,3 +297,23 @@ def test_a_copy_takes_a_later_export_of_the_rest_alone(desk):
     export(desk)
     desk.table += "_copy"
     desk.publish("./out/fixes --base ./out --replace fixes/")
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="any lost row may be a corrected one")
+def test_a_rewrite_that_drops_only_a_new_key_lends_nothing(desk):
+    correct(desk, [31, 40, 41])
+    write(desk, "new/d3/a.parquet", [30], 2)
+    write(desk, "new/fixes/fix.parquet", [31, 40], 2)
+    desk.publish("./new --replace d3/ --replace fixes/ --based-on 2")
+    write(desk, "job/fixes/fix.parquet", [31, 40], 3)
+    desk.publish("./job --replace fixes/")
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the name may mean either")
+def test_the_next_correction_from_its_path_can_be_removed(desk):
+    correct(desk, [20])
+    refresh(desk)
+    write(desk, "job/fixes/fix.parquet", [30], 2)
+    desk.publish("./job --upsert-by id")
+    [(name,)] = desk.rows("SELECT _file FROM @ WHERE id = 30")
+    desk.publish(f"--remove {name}")
