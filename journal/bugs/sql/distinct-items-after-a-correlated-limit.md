@@ -6,6 +6,8 @@
 
 **Fix.** `FollowsASort` counts that rank as a sort. `PromisedOrderOf` must not, since windows rely on it for the order in which rows arrive.
 
-The tester's other form has a subquery in a `WHERE` above the sort. That is a join, which ends the order, as docs/sql.md says.
+A second tester (a model) showed that this also counted the sort that our patch makes up for a `LIMIT` over `unnest`. That sort now has a mark.
+
+The first tester's other form has a subquery in a `WHERE` above the sort. That is a join, which ends the order, as docs/sql.md says.
 
 **Test.** `test_distinct_items_follow_a_correlated_limit_that_is_sorted`.

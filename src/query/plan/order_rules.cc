@@ -21,10 +21,13 @@ using Type = duck::LogicalOperatorType;
 
 // The engine's name for the rank by which it applies the LIMIT of a correlated subquery.
 constexpr const char* kLimitRankAlias = "limit_rownum";
+// Its name for the first key of a sort that only spells out the order of that LIMIT's rows.
+constexpr const char* kInheritedAlias = "inherited_order";
 
 bool IsRankedBySort(const LogicalOperator& op) {
-  return RankOfCorrelatedLimit(op) &&
-         !op.children[0]->expressions[0]->Cast<duck::BoundWindowExpression>().orders.empty();
+  if (!RankOfCorrelatedLimit(op)) return false;
+  const auto& keys = op.children[0]->expressions[0]->Cast<duck::BoundWindowExpression>().orders;
+  return !keys.empty() && keys[0].expression->GetAlias() != kInheritedAlias;
 }
 
 class Promises {

@@ -111,6 +111,19 @@ def test_distinct_items_follow_a_correlated_limit_that_is_sorted(host, items, or
     assert found == (by_sort if order else [[0, 1, 2]] * 5)
 
 
+@pytest.mark.parametrize(
+    ("rows", "items"),
+    [
+        ("SELECT unnest(tags) x LIMIT 4", "bmz"),
+        ("SELECT unnest(tags) x OFFSET 1", "abmz"),
+        ("SELECT x FROM (SELECT unnest(tags) x ORDER BY x DESC) LIMIT 4", "zmb"),
+    ],
+)
+def test_distinct_items_follow_only_a_sort_that_the_query_has(host, rows, items):
+    sql = f"SELECT (SELECT string_agg(DISTINCT x, '') FROM ({rows})) FROM"
+    assert column(host, f"{sql} (VALUES (['z', 'b', 'z', 'm', 'a'])) v(tags)") == [items]
+
+
 def test_keys_do_not_shift_the_columns_of_a_correlated_limit(host):
     latest = "SELECT id FROM deals d WHERE d.venue = p.venue ORDER BY id DESC LIMIT 1"
     sql = f"""SELECT lag(id) OVER (ORDER BY venue) FROM places p, LATERAL ({latest})
