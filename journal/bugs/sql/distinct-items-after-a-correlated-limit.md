@@ -10,4 +10,7 @@ A second tester (a model) showed that this also counted the sort that our patch 
 
 The first tester's other form has a subquery in a `WHERE` above the sort. That is a join, which ends the order, as docs/sql.md says.
 
+**Open.** A sort in an outer CTE, or in an uncorrelated part of a union, is hidden by the join that the engine makes of the subquery. Its test is in
+tests/e2e/query/test_open_engine.py.
+
 **Test.** `test_distinct_items_follow_a_correlated_limit_that_is_sorted`.

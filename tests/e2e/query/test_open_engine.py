@@ -122,3 +122,13 @@ def test_the_items_of_tied_rows_stay_together_in_a_correlated_subquery(shared_cl
     assert shared_cluster.host.rows(f"SELECT ARRAY({items}) FROM (VALUES ('A')) v(s)") == [
         [[1, 2, 3, 4]]
     ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subquery's join hides the sort")
+def test_distinct_items_follow_a_sorted_cte_in_a_correlated_subquery(shared_cluster, tmp_path):
+    rows = pa.table({"ts": [1, 2, 3], "sym": list("AAA"), "venue": list("PNQ")})
+    publish_rows(shared_cluster, tmp_path, "prints", rows)
+    sql = """WITH latest AS (FROM prints ORDER BY ts DESC)
+        SELECT (SELECT string_agg(DISTINCT venue, '') FROM latest WHERE sym = s)
+        FROM (VALUES ('A')) v(s)"""
+    assert shared_cluster.host.rows(sql) == [["QNP"]]
