@@ -17,7 +17,7 @@ the note, and is refused while a file that has them, or stands in for one, would
 hides another any more.
 
 A third tester (a model) got past that twice: by publishing one folder of an export, whose names then lack it, and by giving the day's export again beside a
-newer correction. Both are refused now. It also showed three needless refusals, which stay, since each way to lift them could double a row: a copy takes a later
+newer correction. Both are refused now. Our first repair of the latter also refused exports in which the rest had been merged away, and is narrower now. The tester also showed three needless refusals, which stay, since each way to lift them could double a row: a copy takes a later
 export of the rest alone, a rewrite drops only a correction's new keys, or the next upsert takes the name.
 
 **Cost.** Such a command is refused, where 0.4.0 carried it out. It is refused even if those very rows have since been deleted, until `--leave-moved-rows` is

@@ -70,21 +70,23 @@ Result<bool> RewriteGainsRows(Table& table, const format::Tree& tree, const Chan
   return gain > 0;
 }
 
-// Of the names that exported files among the change's list as lenders, those that it takes out by
-// name or beside other rows, and not for the rest that the same export has.
+// Of the names that exported files among the change's list as lenders, those that it removes by
+// name, or replaces by a file that is of no export.
 std::set<std::string> FindLendersBehindNewFiles(const Change& change) {
   std::vector<const StagedFile*> exported;
-  bool brings_others = false;
+  std::set<std::string_view> others;
   for (const StagedFile& file : change.files) {
     if (file.exported) exported.push_back(&file);
-    brings_others |= !file.exported && !file.intent.appends && file.entry.live_rows() > 0;
+    if (!file.exported && !file.intent.appends) others.insert(file.entry.name);
   }
   Loans loans;
   AddListedLoans(exported, loans);
   for (const StagedFile* file : exported) loans.erase(file->entry.name);
   std::set<std::string> names;
   for (const auto& [name, borrowers] : loans) {
-    if (brings_others || change.terms.contains(name)) names.insert(name);
+    const auto term = change.terms.find(name);
+    if (others.contains(name) || (term != change.terms.end() && (!term->second || !others.empty())))
+      names.insert(name);
   }
   return names;
 }

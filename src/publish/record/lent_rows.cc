@@ -69,12 +69,24 @@ Result<Lenders> FindLenders(const format::Root& root, format::PageSource& pages)
 }
 
 void AddListedLoans(std::span<const StagedFile* const> files, Contents::Loans& loans) {
+  std::set<std::string_view> given;
+  std::map<std::string_view, std::string> by_origin;
+  for (const StagedFile* file : files) {
+    if (file->parts.empty()) continue;
+    given.insert(file->entry.name);
+    by_origin[file->parts.front().name] = file->entry.name;
+  }
+  const auto is_given = [&](const std::string& name) { return given.contains(name); };
   for (const StagedFile* file : files) {
     if (file->parts.empty()) continue;
     for (const std::string& lender : file->parts.front().lenders) {
-      for (const std::string& name : NamesInTable(lender, *file)) {
-        if (name != file->entry.name) loans[name].insert({file->entry.name, file->published_id()});
-      }
+      std::set<std::string> names = NamesInTable(lender, *file);
+      // What is left of it may come under any other name.
+      if (std::ranges::none_of(names, is_given) && by_origin.contains(lender))
+        names.insert(by_origin.at(lender));
+      names.erase(file->entry.name);
+      for (const std::string& name : names)
+        loans[name].insert({file->entry.name, file->published_id()});
     }
   }
 }

@@ -125,7 +125,9 @@ def test_it_is_not_replaced_or_removed_while_they_stay(desk, steps, ids):
     write(desk, "job/fixes/fix.parquet", ids, 2)
     for change in ("./job --replace", "--remove"):
         for term in ("fixes/", "fixes/fix.parquet"):
-            desk.refused(f"publish @ {change} {term} --split-compacted", "nothing was committed")
+            is_gone = change == "--remove" and steps[-2:] == [merge, refresh]
+            reason = "no_such_file" if is_gone else "rows_in_doubt"
+            desk.refused(f"publish @ {change} {term} --split-compacted", reason)
     desk.publish("./job --upsert-by id")
     assert sorted(desk.column("id")) == sorted({*DAYS, *ids})
     assert desk.rows("SELECT px FROM @ WHERE id = 20") == [(2,)]
@@ -190,6 +192,48 @@ def test_a_days_export_may_take_the_place_of_it_and_the_day(desk, steps):
     export(desk, "--where day=2")
     desk.publish("./out --replace day=2/")
     assert desk.column("id") == DAYS
+
+
+def test_a_days_export_may_come_back_with_a_late_file(desk):
+    correct(desk, [20], "day=2/fix.parquet", "day={}")
+    refresh(desk)
+    merge(desk)
+    export(desk, "--where day=2")
+    write(desk, "out/day=2/late.parquet", [28], 0)
+    desk.publish("./out --replace day=2/")
+    assert desk.column("id") == sorted([*DAYS, 28])
+
+
+def test_a_copy_takes_an_export_in_which_it_has_been_merged(desk):
+    correct(desk, [20])
+    refresh(desk)
+    source = desk.table
+    copy(desk)
+    list_files(desk)
+    desk.table = source
+    merge(desk)
+    export(desk)
+    desk.table += "_copy"
+    desk.publish("./out --replace-list ./list")
+    assert desk.column("id") == DAYS
+
+
+def test_it_stands_for_them_in_a_folder_that_was_renamed(desk):
+    correct(desk, [20])
+    export(desk)
+    (desk.folder / "out/fixes").rename(desk.folder / "out/late")
+    desk.table += "_copy"
+    desk.publish("./out")
+    desk.refused("publish @ --remove late/fix.parquet", LENT)
+
+
+def test_it_can_be_removed_once_its_rows_are_corrected_again(desk):
+    correct(desk, [20])
+    refresh(desk)
+    desk.refused("publish @ --remove fixes/fix.parquet", LENT)
+    desk.publish(f"{write(desk, 'newer.parquet', [20], 2)} --upsert-by id")
+    desk.publish("--remove fixes/fix.parquet --leave-moved-rows")
+    assert desk.rows("FROM @ WHERE id // 10 = 2") == [(20, 2), (21, 0)]
 
 
 def test_once_the_rows_are_left_the_name_starts_afresh(desk):

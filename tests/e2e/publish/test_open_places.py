@@ -106,3 +106,21 @@ def test_the_first_file_of_a_corrected_and_merged_day_stays_first(desk):
     write("again/d3/r1.parquet", [31, 32], 2)
     desk.publish("./again --delete-where 'id >= 30 AND id < 40'")
     assert desk.column("id")[6:] == [30, 31, 32, 40, 41]
+
+
+@fails("a file with a corrected key goes to the first deleted correction")
+def test_the_files_of_the_last_days_keep_their_order_after_a_correction_and_merges(desk):
+    def write(name, ids, px=0):
+        times = [datetime(2026, 1, id // 10, 0, id % 10) for id in ids]
+        return desk.write(name, id=ids, ts=times, px=[px] * len(ids))
+
+    for day, ids in enumerate([[13, 15, 17], [21, 24, 26], [30, 33, 37], [43, 44, 45]], 1):
+        write(f"lake/d{day}/p0.parquet", ids)
+    desk.publish("./lake")
+    desk.run("compact @ --where id>=30")
+    desk.publish(f"{write('fix.parquet', [45, 43], 1)} --upsert-by id")
+    desk.run("compact @")
+    for part, ids in enumerate([[30], [33, 37], [43], [44], [45]]):
+        write(f"again/n{part}.parquet", ids, 2)
+    desk.publish("./again --delete-where id>=30")
+    assert desk.column("id")[6:] == [30, 33, 37, 43, 44, 45]

@@ -269,3 +269,32 @@ def test_it_follows_no_file_of_another_span(desk):
     write(desk, "again/d5/r.parquet", [53], 2)
     desk.publish("./again --delete-where 'id < 20 OR id = 53' --split-compacted")
     assert desk.column("id") == WEEK
+
+
+def test_a_late_file_of_a_reloaded_span_follows_the_one_before_it(desk):
+    def write(folder, files):
+        for name, hours in files.items():
+            times = [datetime(2026, 1, 1, i) for i in hours]
+            desk.write(f"{folder}/{name}.parquet", ts=times, load=[folder] * len(hours))
+
+    write("lake", {"a": [1, 2], "b": [3, 4], "c": [20]})
+    desk.publish("./lake")
+    write("again", {"x": [1, 2], "y": [3, 4], "z": [6]})
+    desk.publish("./again --delete-where hour(ts)<10")
+    assert desk.column("hour(ts)") == [1, 2, 3, 4, 6, 20]
+
+
+def test_a_late_file_follows_the_rest_of_its_corrected_and_sorted_day(desk):
+    def write(name, ids):
+        times = [datetime(2026, 1, id // 10, 0, id % 10) for id in ids]
+        return desk.write(name, id=ids, ts=times, px=[len(name)] * len(ids))
+
+    for day in (1, 2, 3):
+        write(f"lake/d{day}/p0.parquet", [10 * day, 10 * day + 1, 10 * day + 2])
+    desk.publish("./lake")
+    desk.publish(f"{write('fix.parquet', [10])} --upsert-by id")
+    desk.run("compact @ --sort-by id")
+    write("again/d1/p0.parquet", [10, 11, 12])
+    write("again/d1/p1.parquet", [18])
+    desk.publish("./again --delete-where 'id >= 10 AND id < 20'")
+    assert desk.column("id") == [10, 11, 12, 18, 20, 21, 22, 30, 31, 32]
