@@ -11,6 +11,9 @@ down for `repair_after`, and the test is over long before. That bug stays open.
 
 **Fix.** Before it stands in for a commit in this way, it lists the tables that it has not counted. Repair needed no change, since it lists before it fetches.
 
+**What failed.** At first a table that could not be listed failed the commit, and an independent tester (a model) stopped every such commit with one stray file in `blobs/`.
+Such a table now stays uncounted, as it does in repair. `test_a_stray_file_among_the_tables_stops_no_stand_in` shows it.
+
 **Cost.** Such a commit waits for that listing, if it comes just after a start.
 
 **Test.** `test_an_origin_that_has_yet_to_count_its_copies_keeps_its_room` holds the listing up. It failed 4 times of 4 without the fix.

@@ -352,7 +352,7 @@ Status Copies::Fetch(const HoldRequest& request, const std::vector<BlobId>& abse
     (covers ? of_others : due).push_back(blob);
   }
   LACUNA_TRY(fetcher_.Pull(request.table, due, nullptr));
-  if (!of_others.empty()) LACUNA_TRY(store_.CompleteUsage());
+  if (!of_others.empty()) store_.CompleteUsage();
   for (const BlobId& blob : of_others) {
     if (IsCrowded()) {
       return Fail(Code::kNoSpace, Reason::kDiskFull,

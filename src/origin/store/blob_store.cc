@@ -480,15 +480,14 @@ Result<std::vector<BlobStore::Stored>> BlobStore::List(const std::string& table)
   return stored;
 }
 
-Status BlobStore::CompleteUsage() {
+void BlobStore::CompleteUsage() {
   std::vector<std::string> uncounted;
   MutexLock lock(names_mutex_);
   for (const auto& [table, folder] : folders_) {
     if (!folder.counted) uncounted.push_back(table);
   }
   lock.unlock();
-  for (const std::string& table : uncounted) LACUNA_TRY(List(table));
-  return {};
+  for (const std::string& table : uncounted) std::ignore = List(table);
 }
 
 }  // namespace lacuna::origin

@@ -152,8 +152,8 @@ class BlobStore {
   std::optional<Stored> Find(const std::string& table, const BlobId& blob);
   // It has what an earlier process stored of a table once that is listed. Never waits for the disk.
   Usage usage() const { return {blobs_, bytes_}; }
-  // Lists the tables that usage() lacks.
-  Status CompleteUsage();
+  // Lists the tables that usage() lacks. One that can't be listed stays out, as it does in repair.
+  void CompleteUsage();
   StoredRoots& roots() { return roots_; }
   StoredParts& parts() { return parts_; }
   Result<uint64_t> FreeBytes();

@@ -113,7 +113,7 @@ TEST_F(BlobStoreTest, CompleteUsageHasWhatAnEarlierProcessStored) {
   ASSERT_OK(Put(file_.bytes));
   store_.reset();
   store_ = *BlobStore::Open(PosixFileSystem(), scratch_.path());
-  ASSERT_OK(store_->CompleteUsage());
+  store_->CompleteUsage();
   EXPECT_EQ(store_->usage().bytes, file_.bytes.size());
 }
 

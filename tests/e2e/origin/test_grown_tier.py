@@ -190,6 +190,18 @@ def test_an_origin_that_has_yet_to_count_its_copies_keeps_its_room(make_tier):
     assert before.items() <= holders(cluster.origins, "*.file").items()
 
 
+def test_a_stray_file_among_the_tables_stops_no_stand_in(make_tier):
+    cluster, ticks = make_tier(4)
+    upgrade(cluster, cluster.publish("t", *(ticks.new_file() for _ in range(40))))
+    *others, down = cluster.origins
+    down.stop()
+    (cluster.origin.data / "blobs/listing").touch()
+    for origin in others:  # They forget what it has said.
+        origin.restart()
+    cluster.publish("t", ticks.new_file())
+    assert set(map(len, holders(others, "*.file").values())) == {3}
+
+
 def test_an_origin_with_surplus_copies_has_its_share_all_the_same(make_tier):
     cluster, ticks = make_tier(5, repair_rate="1K")
     grow_an_old_lone_origin(cluster, ticks)
