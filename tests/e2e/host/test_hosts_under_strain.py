@@ -219,6 +219,7 @@ def test_a_slow_peer_completes_a_named_version_while_the_origin_is_silent(make_c
     assert host.rows(SUM, at=token) == rows
 
 
+@pytest.mark.release_only
 def test_a_peer_that_has_gone_silent_does_not_hold_up_a_refusal(make_cluster, tmp_path):
     cluster = make_cluster(hosts=2, follow=False, site="x")
     host, peer = cluster.hosts
