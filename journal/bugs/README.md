@@ -360,6 +360,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A forgotten majority can offer an old version](origins/forgotten-majority.md)
 - [A forgotten origin vouched from an etcd that was left behind](origins/forgotten-origin-vouched.md)
 - [An object stays if its file is freed before it is borrowed](origins/freed-before-it-was-borrowed.md)
+- [A publish beside a full origin did not wait for stalled ones](origins/full-origin-beside-stalled-ones.md)
 - [A full origin never caught up, and so freed nothing](origins/full-origin-never-caught-up.md)
 - [A full origin refused queries of a time, and could not remove a tag](origins/full-origin-refuses-times-and-tags.md)
 - [Dates in the future made a time name an old version](origins/future-dates-hid-versions.md)
@@ -836,6 +837,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An idle thread's condition variable was reported as a leak](testing/idle-thread-reported-as-a-leak.md)
 - [Tests that had been loosened](testing/loosened-tests-restored.md)
 - [A progress bar got into a test's output](testing/progress-bar-in-a-tests-output.md)
+- [Races in the tests of a grown tier](testing/races-in-tests-of-a-grown-tier.md)
 - [Races in the tests of hosts, and how we looked for them](testing/races-in-tests-of-hosts.md)
 - [Rare failures that we tried to repeat](testing/rare-failures-tried-again.md)
 - [The check of upgrades compared two releases' sums](testing/sums-across-an-upgrade.md)
@@ -846,3 +848,4 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Tests took each other's ports](testing/tests-took-each-others-ports.md)
 - [Two tests failed rarely, and each hid a fault of the product](testing/two-rare-failures.md)
 - [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)
+- [Under TSan, a worker hung in the sanitizer itself](testing/workers-hung-in-tsan.md)

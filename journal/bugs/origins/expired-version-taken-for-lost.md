@@ -10,7 +10,8 @@
 
 **Cause.** `lost` never asked whether a damaged version had expired since. The other two ask only once every origin has said that it lacks the blob.
 
-**Fix.** If `lost` finds damage in a head, it asks whether that has expired, and then checks the new head.
+**Fix.** If `lost` finds damage in a head, it asks whether that has expired, and then checks the new head. A second tester (a model) showed that a
+drop just then failed the whole command. Such a table is now reported as it was first seen.
 
 **Cost.** Two more questions for each damaged table.
 

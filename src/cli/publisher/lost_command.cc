@@ -41,7 +41,7 @@ Result<Loss> LossOfHead(net::Tier& tier, const net::Version& listed) {
   LACUNA_ASSIGN(Loss first, LossOf(tier, listed));
   if (first.empty()) return first;
   publish::Table table(tier, listed.token.table, "");
-  return table.OnLiveHead([&]() -> Result<Loss> {
+  Result<Loss> checked = table.OnLiveHead([&]() -> Result<Loss> {
     LACUNA_ASSIGN(const net::Version head, table.Resolve(""));
     LACUNA_ASSIGN(Loss loss, head.token == listed.token ? first : LossOf(tier, head));
     Error freed = Fail(Code::kMissing, Reason::kNotHere,
@@ -49,6 +49,8 @@ Result<Loss> LossOfHead(net::Tier& tier, const net::Version& listed) {
     if (!loss.empty() && table.IsHeadFreed(freed)) return freed;
     return loss;
   });
+  if (!checked.ok() && checked.error().reason == Reason::kTableDropped) return first;
+  return checked;
 }
 
 Json JsonOf(const Loss& loss) {

@@ -40,3 +40,11 @@ def test_a_span_beside_nanoseconds_keeps_its_units_or_is_refused(shared_cluster,
         db.execute("SET TimeZone = 'America/New_York'")
         result = db.pgconn.exec_(f"SELECT ({time})::timestamptz::text FROM ({times}) t".encode())
         assert not result.ntuples or result.get_value(0, 0) == text.encode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a ROLLBACK closes it")
+def test_a_held_cursor_ends_with_the_message_that_failed(shared_cluster):
+    declare = b"DECLARE h CURSOR WITH HOLD FOR SELECT 1"
+    with postgres_for(shared_cluster.host) as port, psycopg.connect(port.address) as db:
+        db.pgconn.exec_(declare + b"; SELECT nope")
+        assert db.pgconn.exec_(declare).error_message == b""

@@ -81,3 +81,15 @@ def test_a_freed_head_is_not_called_lost(cluster, tmp_path, table):
         cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
         wait_until(lambda: not root.exists(), "the head to be freed")
     assert process.returncode == 0 and "nothing is lost" in process.errors, process.errors
+
+
+@pytest.mark.release_only
+def test_a_damaged_table_that_is_dropped_meanwhile_does_not_stop_the_search(cluster, append):
+    for table in ("t", "u"):
+        append(cluster, table, 1)
+        next((cluster.origin.data / "blobs" / table).glob("*.file")).unlink()
+    cluster.origin.restart()
+    with held_at_step(cluster, 0, "lost", only="t") as process:
+        assert process.held
+        cluster.run("drop", "t")
+    assert process.returncode == 0 and "u\t" in process.output, process.errors
