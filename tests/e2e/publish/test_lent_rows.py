@@ -361,3 +361,27 @@ def test_the_next_correction_from_its_path_can_be_removed(desk):
     desk.publish("./job --upsert-by id")
     [(name,)] = desk.rows("SELECT _file FROM @ WHERE id = 30")
     desk.publish(f"--remove {name}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its day lists it by the old name")
+def test_it_stands_for_them_if_it_comes_later_under_another_name(desk):
+    correct(desk, [20])
+    export(desk)
+    (desk.folder / "out/fixes/fix.parquet").rename(desk.folder / "late.parquet")
+    desk.table += "_copy"
+    desk.publish("./out")
+    desk.publish("./late.parquet")
+    newer = write(desk, "late.parquet", [20], 2)
+    desk.run(f"publish @ {newer} --replace late.parquet", check=False)
+    assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that copy lists no lender")
+def test_it_is_not_replaced_beside_another_tools_copy_of_its_day(desk):
+    correct(desk, [20])
+    refresh(desk)
+    rewrite_each(desk)
+    write(desk, "out/fixes/fix.parquet", [20], 2)
+    list_files(desk)
+    desk.run("publish @ ./out --replace-list ./list", check=False)
+    assert desk.column("id").count(20) == 1
