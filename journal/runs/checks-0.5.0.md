@@ -13,7 +13,8 @@ waits, and their causes were not fixed.
 | The tests of `make model`, in three shards | All 69 passed |
 | `make upgrade-check ARGS=846baee9` | Passed, with 13,721 answers |
 | The same at 92fa13fb and e2cd444f | Passed, with 13,951 and 13,933 answers |
-| tests/e2e/compatibility/test_upserts_during_an_upgrade.py, with `LACUNA_0_4_0` | Passed on all three commits |
+| The same at 971064b5, after the last change of format | Passed, with 12,409 answers |
+| tests/e2e/compatibility/test_upserts_during_an_upgrade.py, with `LACUNA_0_4_0` | Passed on all four commits |
 | `python -m bench.herd --size real --systems lacuna --repeats 1 --folder /dev/shm` | Both workloads had 12 right answers and no refusal. At that load, p99 was 2.59 link floors together and 1.44 spread. |
 
 ## The history checker
@@ -56,7 +57,7 @@ In 84107 and the second 84105, a query of a named version reached a host less th
 was back, and was then refused as `fetch_limit`. The manual allows 5 seconds.
 
 `Inquiries::StaySilent` stops watching for good if a peer has delivered anything in the 5 seconds before. That fits both cases, but we
-found it by reading and did not repeat it apart from the checker.
+found it by reading. It has since been [repeated and fixed](../bugs/hosts/silent-peer-held-up-a-refusal.md). These seeds have not been run again.
 
 ## Sanitizers
 

@@ -26,4 +26,8 @@ given once. An export and a command with a scope each read the new notes, and a 
 **Left.** Nothing is known of files that another tool has made from an export and that come without `--based-on`. With it, a newer correction passes for a
 rewrite of the rest if it has no more rows than that.
 
+A fourth tester (a model) still doubled a key by putting a newer correction beside its day's export, and met one more needless refusal. That tester also
+showed that 0.4.0 can't read a provenance that has lenders, and drops it in silence. A key of their own in the footer would have avoided that. We
+made it an upgrade step, and it has no test.
+
 **Test.** tests/e2e/publish/test_lent_rows.py.

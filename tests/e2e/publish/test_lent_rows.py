@@ -385,3 +385,22 @@ def test_it_is_not_replaced_beside_another_tools_copy_of_its_day(desk):
     list_files(desk)
     desk.run("publish @ ./out --replace-list ./list", check=False)
     assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing checks a --replace-all")
+def test_a_newer_correction_inside_an_export_does_not_double_its_key(desk):
+    correct(desk, [20])
+    refresh(desk)
+    export(desk)
+    write(desk, "out/fixes/fix.parquet", [20], 2)
+    desk.run("publish @ ./out --replace-all", check=False)
+    assert desk.column("id").count(20) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the new file stands in for its rows")
+def test_it_can_be_removed_once_its_day_has_been_loaded_again(desk):
+    correct(desk, [20])
+    refresh(desk)
+    write(desk, "again/d2/a.parquet", [20, 21], 5)
+    desk.publish("./again --replace d2/")
+    desk.publish("--remove fixes/")
