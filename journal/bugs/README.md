@@ -127,6 +127,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A waiting list gave a dropped column's values to its successor](publishing/staged-values-in-new-column.md)
 - [A change was taken for already done](publishing/taken-for-done.md)
 - [A correction that was put away came back once it was touched](publishing/touched-correction-comes-back.md)
+- [An undone drop advised a needless rollback](publishing/undo-advises-a-rollback.md)
 - [Undoing a correction that lay beside its original leaves neither](publishing/undone-correction-from-its-folder.md)
 - [Undoing a correction from a folder left neither file](publishing/undone-correction-leaves-gap.md)
 - [A table came back from a drop with another's settings](publishing/undone-drop-changes-expiry.md)
