@@ -428,6 +428,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An origin that had just started gave away the room that it keeps for publishes](origins/restarted-origin-saw-an-empty-disk.md)
 - [A restore did not put back a file with a rotten footer](origins/restore-missed-a-rotten-footer.md)
 - [A restore during an upgrade brings versions that some origins can't read](origins/restore-of-upserts-during-an-upgrade.md)
+- [A retired origin that still ran was not forgotten](origins/retired-origin-was-not-forgotten.md)
 - [One of three origins dropped its copies as it retired](origins/retirement-drops-third-copy.md)
 - [Retiring never ended](origins/retiring-never-ended.md)
 - [A retried drop took the table that a job had made since](origins/retried-drop-takes-next-table.md)

@@ -9,9 +9,13 @@ from support.publishing import listing
 from support.tiers import ask_head, start_all, wait_for_head
 
 
-def retire(cluster, origin):
+def hand_over(cluster, origin):
     cluster.run("cluster", "retire", origin.address)
     wait_until(lambda: " retired " in cluster.run("cluster", "status").stdout, "the retirement")
+
+
+def retire(cluster, origin):
+    hand_over(cluster, origin)
     cluster.run("cluster", "forget", origin.address)
 
 
@@ -107,8 +111,9 @@ def test_an_origin_retires_while_another_is_down(make_tier):
         ticks.append()
     wait_settled(cluster)
     racks[0][0].kill()
-    retire(cluster, racks[1][0])
+    hand_over(cluster, racks[1][0])
     racks[1][0].destroy()
+    cluster.run("cluster", "forget", racks[1][0].address)
     ticks.assert_reads_whole()
 
 
