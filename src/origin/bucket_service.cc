@@ -24,10 +24,10 @@ class NoService final : public prometheus::Collectable {
 
 class BucketService final : public prometheus::Collectable {
  public:
-  BucketService(Bucket& bucket, Steward& steward, Duration grace, const std::stop_token& stop)
+  BucketService(Bucket& bucket, RepairService& repair, Duration grace, const std::stop_token& stop)
       : bucket_(bucket),
         reaper_(bucket.stubs(), bucket.objects(), bucket.log(), grace,
-                std::bind_front(&Steward::AreWanted, &steward)),
+                std::bind_front(&RepairService::AreWanted, &repair)),
         on_stop_(stop, [this] { Stop(); }) {
     Repeat(kMoveInterval, [this] { return bucket_.mover().Step(kFilesAtOnce); });
     Repeat(kChoreInterval, [this] {
@@ -108,11 +108,12 @@ class BucketService final : public prometheus::Collectable {
 }  // namespace
 
 Result<std::shared_ptr<prometheus::Collectable>> StartBucketService(const Options& options,
-                                                                    Core& core, Steward& steward,
+                                                                    Core& core,
+                                                                    RepairService& repair,
                                                                     const std::stop_token& stop) {
   if (core.bucket() == nullptr) return std::make_shared<NoService>();
   LACUNA_TRY(core.bucket()->OpenCache());
-  return std::make_shared<BucketService>(*core.bucket(), steward, options.bucket.grace, stop);
+  return std::make_shared<BucketService>(*core.bucket(), repair, options.bucket.grace, stop);
 }
 
 }  // namespace lacuna::origin

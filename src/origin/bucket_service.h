@@ -6,15 +6,16 @@
 #include <memory>
 
 #include "origin/core.h"
-#include "origin/upkeep/steward.h"
+#include "origin/upkeep/repair_service.h"
 
 namespace lacuna::origin {
 
 // Call it before the origin serves. The work goes on until `stop` is stopped or the result is
-// destroyed, which must be before `core` and `steward` are. Without a bucket there is none, and no
+// destroyed, which must be before `core` and `repair` are. Without a bucket there is none, and no
 // metric. Each job has its own thread, so that nothing else waits for the bucket.
 Result<std::shared_ptr<prometheus::Collectable>> StartBucketService(const Options& options,
-                                                                    Core& core, Steward& steward,
+                                                                    Core& core,
+                                                                    RepairService& repair,
                                                                     const std::stop_token& stop);
 
 }  // namespace lacuna::origin

@@ -10,11 +10,11 @@
 #include "origin/catalog/ledger.h"
 #include "origin/catalog/peers.h"
 #include "origin/committer.h"
-#include "origin/curator.h"
 #include "origin/options.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/fetcher.h"
 #include "origin/replication/graph.h"
+#include "origin/retention_service.h"
 #include "origin/store/blob_store.h"
 #include "origin/store/leases.h"
 
@@ -57,7 +57,7 @@ class Core {
   Graph& graph() { return graph_; }
   Copies& copies() { return copies_; }
   Committer& committer() { return committer_; }
-  Curator& curator() { return curator_; }
+  RetentionService& retention() { return retention_; }
   Fleet& fleet() { return *fleet_; }
   Bucket* bucket() { return bucket_.get(); }  // Null if there is none.
 
@@ -76,7 +76,7 @@ class Core {
   Graph graph_{fetcher_};
   Copies copies_{*store_, *leases_, peers_, fetcher_};
   Committer committer_{catalog_, *ledger_, peers_, graph_, copies_};
-  Curator curator_{catalog_, *ledger_, peers_, graph_, copies_};
+  RetentionService retention_{catalog_, *ledger_, peers_, graph_, copies_};
 };
 
 }  // namespace lacuna::origin

@@ -74,7 +74,7 @@ class CoreTest : public ::testing::Test {
   }
 
   std::vector<uint64_t> Expire(const net::ExpireRequest& rule = {}) {
-    return core_->curator().Expire("ticks", rule)->expired;
+    return core_->retention().Expire("ticks", rule)->expired;
   }
 
   Result<uint64_t> SweepNow() {
@@ -124,7 +124,7 @@ TEST_F(CoreTest, TheRootsOfABatchThatACrashCutShortDoNotKeepADroppedTable) {
     ASSERT_OK(core_->PutPages("ticks", "batch", pages));
   }
   Start();
-  ASSERT_OK(core_->curator().Drop("ticks", {.number = 1, .grace_s = 0}));
+  ASSERT_OK(core_->retention().Drop("ticks", {.number = 1, .grace_s = 0}));
   ASSERT_OK(SweepNow());
   EXPECT_FALSE(Stored(1));
 }
@@ -196,15 +196,15 @@ TEST_F(CoreTest, AHeadDescendsOnlyFromItsOwnAncestors) {
 
 TEST_F(CoreTest, ExpirySparesTheHeadTheRecentAndTheMarked) {
   for (int i = 0; i < 5; ++i) Replace();
-  ASSERT_OK(core_->curator().Keep("ticks", {2, true}));
+  ASSERT_OK(core_->retention().Keep("ticks", {2, true}));
   EXPECT_TRUE(Expire({.older_than_s = 3600}).empty());
   EXPECT_EQ(Expire({.dry_run = true}), (std::vector<uint64_t>{1, 3, 4}));
   EXPECT_EQ(Expire({.keep_last = 2}), (std::vector<uint64_t>{1, 3}));
   ASSERT_OK(SweepNow());
   EXPECT_EQ((std::vector{Stored(1), Stored(2), Stored(3), Stored(4), Stored(5)}),
             (std::vector{false, true, false, true, true}));
-  EXPECT_EQ(core_->curator().Keep("ticks", {1, true}).error().code, Code::kStale);
-  ASSERT_OK(core_->curator().Keep("ticks", {2, false}));
+  EXPECT_EQ(core_->retention().Keep("ticks", {1, true}).error().code, Code::kStale);
+  ASSERT_OK(core_->retention().Keep("ticks", {2, false}));
   EXPECT_EQ(Expire(), (std::vector<uint64_t>{2, 4}));
 }
 
@@ -278,7 +278,7 @@ TEST_F(CoreTest, AnOldLostOrDamagedCatalogIsRolledForward) {
   Start();
   Replace();
   Replace();
-  ASSERT_OK(core_->curator().Keep("ticks", {1, true}));
+  ASSERT_OK(core_->retention().Keep("ticks", {1, true}));
   const std::vector<std::function<void()>> faults = {
       [&] { Copy("backup", "catalog.db"); }, [&] { Lose("catalog.db"); },
       [&] { std::ofstream(scratch_.path() / "catalog.db") << std::string(8192, 'x'); },

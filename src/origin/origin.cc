@@ -17,9 +17,9 @@
 #include "origin/fleet/fleet_metrics.h"
 #include "origin/fleet/gossip.h"
 #include "origin/fleet/metric_family.h"
+#include "origin/live_merge_service.h"
 #include "origin/server/router.h"
 #include "origin/store/spare_room.h"
-#include "origin/tender.h"
 
 namespace lacuna::origin {
 namespace {
@@ -90,21 +90,21 @@ std::string LocalAddress(net::Address listen, uint16_t port) {
 // Reads the parts' own counters at each scrape.
 class Metrics final : public prometheus::Collectable {
  public:
-  Metrics(Core& core, const Steward& steward, const Scrubber& scrubber, const Router& router,
-          const net::HttpServer& server, const Tender& tender)
+  Metrics(Core& core, const RepairService& repair, const Scrubber& scrubber, const Router& router,
+          const net::HttpServer& server, const LiveMergeService& live_merges)
       : core_(core),
-        steward_(steward),
+        repair_(repair),
         scrubber_(scrubber),
         router_(router),
         server_(server),
-        tender_(tender) {}
+        live_merges_(live_merges) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
-    const net::OriginStatus status = steward_.status();
+    const net::OriginStatus status = repair_.status();
     const net::ServerStats server = server_.stats();
     const Downloads& transfers = router_.transfers();
     const TurnQueue::Load load = router_.read_load();
-    const Exposure exposure = steward_.exposure();
+    const Exposure exposure = repair_.exposure();
     const Protection protection = ProtectionOf(exposure);
     return {
         Labelled("requests_total", "Requests of any kind", "role", router_.requests()),
@@ -149,12 +149,13 @@ class Metrics final : public prometheus::Collectable {
         One("unreadable_blobs", "Missing copies that no origin could supply",
             status.unreadable_blobs),
         One("damaged_copies_total", "Copies found damaged", core_.store().damage_count()),
-        One("repaired_bytes_total", "Bytes copied from other origins", steward_.repaired_bytes()),
+        One("repaired_bytes_total", "Bytes copied from other origins", repair_.repaired_bytes()),
         One("scrubbed_bytes_total", "Bytes reread by the scrub", scrubber_.scrubbed_bytes()),
         One("scrubs_total", "Passes of the scrub that have ended", scrubber_.passes()),
         One("scrub_late_seconds", "By how much the scrub misses its interval", status.scrub_late_s),
-        One("freed_bytes_total", "Bytes freed by sweeps", steward_.freed_bytes()),
-        One("failed_merges_total", "Mergers of live tables that failed", tender_.failed_merges()),
+        One("freed_bytes_total", "Bytes freed by sweeps", repair_.freed_bytes()),
+        One("failed_merges_total", "Mergers of live tables that failed",
+            live_merges_.failed_merges()),
     };
   }
 
@@ -182,11 +183,11 @@ class Metrics final : public prometheus::Collectable {
   }
 
   Core& core_;
-  const Steward& steward_;
+  const RepairService& repair_;
   const Scrubber& scrubber_;
   const Router& router_;
   const net::HttpServer& server_;
-  const Tender& tender_;
+  const LiveMergeService& live_merges_;
 };
 
 class RunningOrigin final : public Origin {
@@ -194,8 +195,8 @@ class RunningOrigin final : public Origin {
   RunningOrigin(std::unique_ptr<Core> core, const Options& options)
       : core_(std::move(core)),
         scrubber_(core_->store(), options, stop_.get_token()),
-        steward_(*core_, scrubber_, options, stop_.get_token()),
-        router_(*core_, steward_, scrubber_, options) {}
+        repair_(*core_, scrubber_, options, stop_.get_token()),
+        router_(*core_, repair_, scrubber_, options) {}
 
   ~RunningOrigin() override {
     stop_.request_stop();
@@ -209,27 +210,26 @@ class RunningOrigin final : public Origin {
   }
 
   Status Serve(FileSystem& file_system, const Options& options) {
-    LACUNA_ASSIGN(bucket_service_,
-                  StartBucketService(options, *core_, steward_, stop_.get_token()));
+    LACUNA_ASSIGN(bucket_service_, StartBucketService(options, *core_, repair_, stop_.get_token()));
     const net::ServerOptions server{.listen = options.listen,
                                     .tls = options.tls,
                                     .io_threads = options.threads,
                                     .blocking_threads_max = router_.blocking_threads_needed()};
     const net::AsyncHandler handler{[this](auto& exchange) { return router_.Serve(exchange); }};
     LACUNA_ASSIGN(server_, net::HttpServer::Start(server, handler));
-    tender_ = std::make_unique<Tender>(*core_, LocalAddress(options.listen, port()),
-                                       options.start_merger);
+    live_merges_ = std::make_unique<LiveMergeService>(*core_, LocalAddress(options.listen, port()),
+                                                      options.start_merger);
     if (options.metrics_listen) LACUNA_TRY(StartMetrics(options));
-    Repeat(kTickInterval, [this] { steward_.Tick(); });
+    Repeat(kTickInterval, [this] { repair_.Tick(); });
     Repeat(kTickInterval, [this] { scrubber_.Tick(); });
-    Repeat(kTickInterval, [this] { tender_->Tick(); });
+    Repeat(kTickInterval, [this] { live_merges_->Tick(); });
     Repeat(kChoreInterval, [this] {
       router_.notices().Tick();
       router_.transfers().uploads().fronts().DropOld();
     });
     Repeat(kChoreInterval, [this] {
       core_->store().CloseFiles();
-      steward_.CheckDisk();
+      repair_.CheckDisk();
       FlushLedger();
     });
     Repeat(kChoreInterval,
@@ -237,7 +237,7 @@ class RunningOrigin final : public Origin {
              packer.Tick();
              if (packer.wants_restart()) restart();
            });
-    Repeat(kChoreInterval, [this] { steward_.pulse().Beat(); });
+    Repeat(kChoreInterval, [this] { repair_.pulse().Beat(); });
     if (!options.lone()) {
       ledger_copy_ = std::make_unique<LedgerCopy>(file_system, options.data, core_->ledger());
       Repeat(kTickInterval, [this] { ledger_copy_->Tick(); });
@@ -266,7 +266,7 @@ class RunningOrigin final : public Origin {
  private:
   Status StartMetrics(const Options& options) {
     const auto metrics =
-        std::make_shared<Metrics>(*core_, steward_, scrubber_, router_, *server_, *tender_);
+        std::make_shared<Metrics>(*core_, repair_, scrubber_, router_, *server_, *live_merges_);
     const auto fleet = std::make_shared<FleetMetrics>(core_->fleet());
     LACUNA_ASSIGN(metrics_server_,
                   net::StartMetricsServer({.listen = *options.metrics_listen,
@@ -280,7 +280,7 @@ class RunningOrigin final : public Origin {
   // A steady pace could fall into step with another origin's stalls.
   void Ping() {
     if (!SleepFor(Jitter(kPingPause), stop_.get_token())) return;
-    core_->peers().NoteSyncTime(steward_.pulse().sync_time());
+    core_->peers().NoteSyncTime(repair_.pulse().sync_time());
     core_->peers().PingSome();
   }
 
@@ -353,9 +353,9 @@ class RunningOrigin final : public Origin {
   std::stop_source stop_;
   const std::unique_ptr<Core> core_;
   Scrubber scrubber_;
-  Steward steward_;
+  RepairService repair_;
   Router router_;
-  std::unique_ptr<Tender> tender_;
+  std::unique_ptr<LiveMergeService> live_merges_;
   std::unique_ptr<LedgerCopy> ledger_copy_;
   bool flush_failing_ = false;
   bool told_of_refusal_ = false;

@@ -87,7 +87,7 @@ class ChannelWorkload final : public Workload {
     const uint64_t choice = random.Below(100);
     if (choice < 60) return {"shared commit", Write(random)};
     if (choice < 80)
-      return {"expiry", core_->curator().Expire(kTable, {.keep_last = kVersionsKept}).status()};
+      return {"expiry", core_->retention().Expire(kTable, {.keep_last = kVersionsKept}).status()};
     return {"sweep", Sweep()};
   }
 

@@ -108,7 +108,7 @@ class LiveWorkload final : public Workload {
     if (choice < 30) return {"append", Commit(*head, /*merges=*/false, random)};
     if (choice < 55) return {"merge", Commit(*head, /*merges=*/true, random)};
     if (choice < 60) return {"merge that dies", PrepareMerge(*head, "dead").status()};
-    if (choice < 80) return {"expiry", core_->curator().ExpireLive(*head, {{}, 1})};
+    if (choice < 80) return {"expiry", core_->retention().ExpireLive(*head, {{}, 1})};
     return {"sweep", Sweep()};
   }
 

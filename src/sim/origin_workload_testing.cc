@@ -237,7 +237,7 @@ class OriginWorkload final : public Workload {
 
   Status Expire() {
     if (after_ == 0) return {};
-    return core_->curator().Expire(kTable, {.keep_last = kVersionsKept}).status();
+    return core_->retention().Expire(kTable, {.keep_last = kVersionsKept}).status();
   }
 
   Status Sweep() {

@@ -33,7 +33,7 @@ bool IsSeen(const Retention& retention, uint64_t number) {
   return number <= retention.seen_through && !retention.unseen.contains(number);
 }
 
-// As origin/curator.cc changes it.
+// As origin/retention_service.cc changes it.
 std::vector<std::pair<const char*, Retention>> Changes(const TableState& state) {
   const uint64_t head = state.head;
   std::vector<std::pair<const char*, Retention>> changes;

@@ -39,7 +39,7 @@ net::Task<Status> ServeReceipts(Core& core, CommitQueue& queue, net::AsyncExchan
     LACUNA_CO_TRY(rider.outcome.status());
   }
   Result<net::ReceiptsReply> reply = Error{};
-  const std::function<void()> answer = [&] { reply = core.curator().Receipts(table, request); };
+  const std::function<void()> answer = [&] { reply = core.retention().Receipts(table, request); };
   LACUNA_CO_TRY(co_await queue.runner()(exchange, answer));
   LACUNA_CO_TRY(reply.status());
   co_return co_await Send(exchange, net::Encode(*reply));

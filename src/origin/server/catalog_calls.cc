@@ -117,7 +117,7 @@ Result<net::HeadsReply> AnswerHeads(Core& core, const net::Identity& client,
 
 Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::string_view body) {
   const std::string& table = call.route.table;
-  Curator& curator = core.curator();
+  RetentionService& retention = core.retention();
   switch (call.route.call) {
     case Call::kFindCommit:
       return Handle<net::FindCommitRequest>(body, [&](const auto& request) {
@@ -131,16 +131,16 @@ Result<std::string> AnswerChange(Core& core, const CatalogCall& call, std::strin
           body, [&](const auto& request) { return CommitJointly(core, call, request); });
     case Call::kExpire:
       return Handle<net::ExpireRequest>(
-          body, [&](const auto& request) { return curator.Expire(table, request); });
+          body, [&](const auto& request) { return retention.Expire(table, request); });
     case Call::kKeep:
       return Handle<net::KeepRequest>(
-          body, [&](const auto& request) { return curator.Keep(table, request); });
+          body, [&](const auto& request) { return retention.Keep(table, request); });
     case Call::kTag:
       return Handle<net::TagRequest>(
-          body, [&](const auto& request) { return curator.SetTag(request, call.client); });
+          body, [&](const auto& request) { return retention.SetTag(request, call.client); });
     case Call::kDrop:
       return Handle<net::DropRequest>(
-          body, [&](const auto& request) { return curator.Drop(table, request); });
+          body, [&](const auto& request) { return retention.Drop(table, request); });
     default:
       Abort("this call changes nothing");
   }

@@ -37,7 +37,7 @@ std::vector<net::CatalogMemberStatus> CatalogOf(const std::vector<net::OriginSta
 }
 
 // `backlogs` are those of the other origins that answer.
-std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& steward,
+std::string WhatItSurvives(const net::ClusterStatus& cluster, const RepairService& repair,
                            const std::map<std::string, Backlog>& backlogs) {
   std::set<std::string> down;
   std::set<std::string> adrift;
@@ -52,7 +52,7 @@ std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& ste
       repairing.push_back(backlogs.at(origin.address).idle);
     }
   }
-  Exposure exposure = steward.exposure(down, adrift, repairing);
+  Exposure exposure = repair.exposure(down, adrift, repairing);
   exposure.catalog = cluster.catalog;
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) continue;
@@ -70,7 +70,7 @@ std::string WhatItSurvives(const net::ClusterStatus& cluster, const Steward& ste
 
 }  // namespace
 
-net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
+net::ClusterStatus GatherStatus(Core& core, const RepairService& repair) {
   if (core.catalog().health()) RefreshIfPossible(core);
   const net::Membership membership = core.peers().membership();
   std::set<std::string> addresses;
@@ -83,7 +83,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
   std::map<std::string, Backlog> backlogs;
   auto answer = answers.begin();  // Members are in order of address too.
   for (const net::Member& member : membership.members) {
-    Result<net::OriginStatus> status = steward.status();
+    Result<net::OriginStatus> status = repair.status();
     if (member.address != core.peers().self()) {
       status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
       // Its ping has no clock, so it counts for nothing in a check of the catalog.
@@ -92,7 +92,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
       }
       if (status) backlogs[member.address] = BacklogIn(**answer);
       ++answer;
-    } else if (const Status pulse = steward.pulse().health(); !pulse && !core.peers().lone()) {
+    } else if (const Status pulse = repair.pulse().health(); !pulse && !core.peers().lone()) {
       status = WithContext("origin " + member.address, pulse.error());  // As the others show it.
     }
     cluster.origins.push_back(status ? *status
@@ -110,7 +110,7 @@ net::ClusterStatus GatherStatus(Core& core, const Steward& steward) {
     }
   }
   cluster.catalog = CatalogOf(cluster.origins);
-  cluster.survives = WhatItSurvives(cluster, steward, backlogs);
+  cluster.survives = WhatItSurvives(cluster, repair, backlogs);
   return cluster;
 }
 
@@ -141,13 +141,13 @@ Result<Roster> ReadRoster(Core& core) {
   return Roster{.seats = roster.seats};
 }
 
-Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
+Result<net::Membership> ChangeStanding(Core& core, const RepairService& repair,
                                        const StandingRequest& request) {
   if (core.peers().lone()) {
     return Fail(Code::kInvalid, Reason::kLoneOrigin, "a lone origin has no tier to leave or join");
   }
   if (request.standing == Standing::kForgotten) {
-    for (const net::OriginStatus& origin : GatherStatus(core, steward).origins) {
+    for (const net::OriginStatus& origin : GatherStatus(core, repair).origins) {
       if (origin.address != request.address || !origin.reachable) continue;
       if (origin.retired()) continue;
       return Fail(Code::kConflict, Reason::kOriginInUse,

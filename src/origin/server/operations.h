@@ -3,14 +3,14 @@
 
 #include "net/wire.h"
 #include "origin/core.h"
-#include "origin/upkeep/steward.h"
+#include "origin/upkeep/repair_service.h"
 
 namespace lacuna::origin {
 
 struct StandingRequest;
 
 // Asks every member, and waits two seconds at most for them.
-net::ClusterStatus GatherStatus(Core& core, const Steward& steward);
+net::ClusterStatus GatherStatus(Core& core, const RepairService& repair);
 // Leaves out what could name a table that the client may not read.
 net::ClusterStatus AsSeenBy(const net::Identity& client, net::ClusterStatus status);
 
@@ -20,7 +20,7 @@ Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path, std
 Result<Roster> ReadRoster(Core& core);
 
 // Refuses to forget an origin that answers and still has copies that others lack.
-Result<net::Membership> ChangeStanding(Core& core, const Steward& steward,
+Result<net::Membership> ChangeStanding(Core& core, const RepairService& repair,
                                        const StandingRequest& request);
 
 }  // namespace lacuna::origin

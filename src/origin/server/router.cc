@@ -109,10 +109,10 @@ class Turn {
 
 }  // namespace
 
-Router::Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& options)
+Router::Router(Core& core, RepairService& repair, Scrubber& scrubber, const Options& options)
     : tls_(options.tls),
       core_(core),
-      steward_(steward),
+      repair_(repair),
       scrubber_(scrubber),
       downloads_(core, options),
       relay_(core.peers()),
@@ -152,7 +152,7 @@ size_t Router::blocking_threads_needed() const {
 Status Router::CheckFitToServe(const net::AsyncExchange& exchange) const {
   const net::Role role = exchange.peer()->role;
   if (role == net::Role::kHost) return {};
-  const Pulse& pulse = steward_.pulse();
+  const Pulse& pulse = repair_.pulse();
   Status health = core_.peers().lone() ? pulse.health(kLoneStuckAfter) : pulse.health();
   return health || IsCommandsRead(exchange.request(), role) ? Status() : health;
 }
@@ -229,8 +229,8 @@ Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
 Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kHeadsBytesMax));
   LACUNA_CO_ASSIGN(const net::HeadsRequest request, AdmitHeads(*exchange.peer(), body));
-  Curator& curator = core_.curator();
-  if (request.time_ms && !curator.IsSettled(*request.time_ms)) {
+  RetentionService& retention = core_.retention();
+  if (request.time_ms && !retention.IsSettled(*request.time_ms)) {
     Turn turn;
     LACUNA_CO_TRY(co_await turn.Wait(exchange, settling_));
     std::vector<std::string> tables;
@@ -238,7 +238,7 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
     for (const auto& wanted : request.tables) tables.push_back(wanted.table);
     if (request.all) tables.clear();
     LACUNA_CO_TRY(
-        co_await Blocking(exchange, [&] { return curator.Settle(*request.time_ms, tables); }));
+        co_await Blocking(exchange, [&] { return retention.Settle(*request.time_ms, tables); }));
   }
   if (!request.unvouched) {
     ++head_checks_;
@@ -347,7 +347,7 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
       return Membership(exchange);
     case Call::kClusterStatus:
       return InTurn(exchange, reports_, [this, client = *exchange.peer()](auto) {
-        return net::Encode(AsSeenBy(client, GatherStatus(core_, steward_)));
+        return net::Encode(AsSeenBy(client, GatherStatus(core_, repair_)));
       });
     case Call::kHeads:
       return Heads(exchange);
@@ -427,8 +427,8 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   if (path == kStatusPath) {
     return AtOnce(exchange, [this](std::string_view body) {
       core_.peers().NotePinged(body);
-      return EncodePingReply(steward_.status(), steward_.full(), core_.peers().clock().Read(),
-                             steward_.pulse().sync_time(), steward_.backlog());
+      return EncodePingReply(repair_.status(), repair_.full(), core_.peers().clock().Read(),
+                             repair_.pulse().sync_time(), repair_.backlog());
     });
   }
   if (path == kStagePath) {
@@ -509,7 +509,7 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kStandingPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::FromJson<StandingRequest>(body));
-      return Encoded(ChangeStanding(core_, steward_, request));
+      return Encoded(ChangeStanding(core_, repair_, request));
     });
   }
   if (path == kRecoverPath) {
@@ -537,7 +537,7 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kAcceptPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::FromJson<AcceptRequest>(body));
-      LACUNA_TRY(core_.curator().AcceptHistory(request.accepted_ms));
+      LACUNA_TRY(core_.retention().AcceptHistory(request.accepted_ms));
       return "";
     });
   }

@@ -16,8 +16,8 @@
 #include "origin/server/notice_board.h"
 #include "origin/server/previews.h"
 #include "origin/server/turn_queue.h"
+#include "origin/upkeep/repair_service.h"
 #include "origin/upkeep/scrubber.h"
-#include "origin/upkeep/steward.h"
 
 namespace lacuna::origin {
 
@@ -25,7 +25,7 @@ namespace lacuna::origin {
 // so no kind waits behind another. Head checks need neither.
 class Router {
  public:
-  Router(Core& core, Steward& steward, Scrubber& scrubber, const Options& options);
+  Router(Core& core, RepairService& repair, Scrubber& scrubber, const Options& options);
 
   net::Task<> Serve(net::AsyncExchange& exchange);
 
@@ -75,7 +75,7 @@ class Router {
 
   const std::shared_ptr<net::TlsContext> tls_;
   Core& core_;
-  Steward& steward_;
+  RepairService& repair_;
   Scrubber& scrubber_;
   Downloads downloads_;
   Relay relay_;

@@ -39,7 +39,7 @@ void DiskSurvey::Visit(const std::string& table, Depth depth) {
   Table& known = Find(table);
   Trouble trouble;
   EndGraces(table, trouble);
-  if (const Status noted = core_.curator().NoteWrongDates(table); !noted) {
+  if (const Status noted = core_.retention().NoteWrongDates(table); !noted) {
     trouble.problem = WithContext("can't record a wrong date", noted.error()).message;
   }
   needed_blobs_ -= known.inventory.needs().size();
@@ -60,11 +60,11 @@ void DiskSurvey::EndGraces(const std::string& name, Trouble& trouble) {
   const History history = core_.ledger().Of(name);
   for (const Drop& drop : history.state().retention.drops) {
     if (!drop.in_grace()) continue;
-    const std::chrono::milliseconds left = core_.curator().GraceLeft(drop);
+    const std::chrono::milliseconds left = core_.retention().GraceLeft(drop);
     if (left.count() > 0) {
       Deadline& ends = graces_.try_emplace(name, After(kGraceLookInterval)).first->second;
       ends = std::min(ends, After(left));
-    } else if (const Status ended = core_.curator().EndGraces(name); !ended) {
+    } else if (const Status ended = core_.retention().EndGraces(name); !ended) {
       trouble.problem = WithContext("can't free a dropped table", ended.error()).message;
     }
   }

@@ -153,7 +153,7 @@ class SweepModelTest : public ::testing::TestWithParam<int> {
     net::ExpireRequest rule{.keep_last = 1 + Draw(3)};
     if (const uint64_t first = 1 + Draw(State().head); Draw(2) == 0)
       rule.only = {{first, first + 2}};
-    ASSERT_OK(core_->curator().Expire(kTable, rule));
+    ASSERT_OK(core_->retention().Expire(kTable, rule));
   }
 
   void Keep() {
@@ -161,17 +161,17 @@ class SweepModelTest : public ::testing::TestWithParam<int> {
     const uint64_t number = state.head - Draw(std::min<uint64_t>(state.head, 4));
     if (state.retention.Expired(number) || state.retention.Dropped(number) || state.dropped())
       return;
-    ASSERT_OK(core_->curator().Keep(kTable, {number, !state.retention.kept.contains(number)}));
+    ASSERT_OK(core_->retention().Keep(kTable, {number, !state.retention.kept.contains(number)}));
   }
 
   void DropOrUndo() {
     const TableState state = State();
     if (state.retention.Freed(state.head)) return;
-    ASSERT_OK(core_->curator().Drop(kTable, {.number = state.head,
-                                             .grace_s = Draw(2) * 3600,
-                                             .force = true,
-                                             .undo = state.dropped(),
-                                             .undos = state.retention.undos}));
+    ASSERT_OK(core_->retention().Drop(kTable, {.number = state.head,
+                                               .grace_s = Draw(2) * 3600,
+                                               .force = true,
+                                               .undo = state.dropped(),
+                                               .undos = state.retention.undos}));
   }
 
   std::mt19937_64 random_{static_cast<uint64_t>(GetParam())};

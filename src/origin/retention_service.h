@@ -24,9 +24,10 @@ class Graph;
 // Thread-safe, and any number of origins may work on one table at once. Calls block, and succeed
 // only once the change would survive the loss of the catalog. net/wire.h and net/moment_wire.h give
 // their meanings.
-class Curator {
+class RetentionService {
  public:
-  Curator(Catalog& catalog, const Ledger& ledger, Peers& peers, Graph& graph, Copies& copies)
+  RetentionService(Catalog& catalog, const Ledger& ledger, Peers& peers, Graph& graph,
+                   Copies& copies)
       : catalog_(catalog), ledger_(ledger), peers_(peers), graph_(graph), copies_(copies) {}
 
   Result<net::ExpireReply> Expire(const std::string& table, const net::ExpireRequest& request);

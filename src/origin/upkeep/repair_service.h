@@ -26,9 +26,9 @@
 namespace lacuna::origin {
 
 // Tick() is for one thread; the rest is thread-safe.
-class Steward {
+class RepairService {
  public:
-  Steward(Core& core, Scrubber& scrubber, const Options& options, std::stop_token stop);
+  RepairService(Core& core, Scrubber& scrubber, const Options& options, std::stop_token stop);
 
   // Does what is due. May take a minute or more.
   void Tick();

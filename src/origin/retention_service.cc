@@ -1,4 +1,4 @@
-#include "origin/curator.h"
+#include "origin/retention_service.h"
 
 #include <algorithm>
 #include <chrono>
@@ -168,8 +168,8 @@ Error Unsettled(const Error& cause) {
 
 }  // namespace
 
-Result<bool> Curator::Make(StoreSession session, const Change& change, const Mark& mark,
-                           const std::string& what) {
+Result<bool> RetentionService::Make(StoreSession session, const Change& change, const Mark& mark,
+                                    const std::string& what) {
   if (!change.transaction().writes.empty()) {
     Result<bool> swapped = catalog_.Swap(session, change);
     if (swapped && !*swapped) return false;
@@ -189,14 +189,14 @@ Result<bool> Curator::Make(StoreSession session, const Change& change, const Mar
   return true;
 }
 
-Status Curator::ChangeRetention(const std::string& table, const Edit& edit) {
+Status RetentionService::ChangeRetention(const std::string& table, const Edit& edit) {
   return ChangeTable(table, [&](const History& history, Retention& retention) -> MaybeReceipt {
     LACUNA_TRY(edit(history, retention));
     return std::nullopt;
   });
 }
 
-Status Curator::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
+Status RetentionService::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
     const History history = ledger_.Of(table);
@@ -217,18 +217,18 @@ Status Curator::ChangeTable(const std::string& table, const ReceiptEdit& edit) {
   return Contended("table " + table);
 }
 
-Status Curator::CatchUp(const History& history, uint64_t number) const {
+Status RetentionService::CatchUp(const History& history, uint64_t number) const {
   LACUNA_ASSIGN(const Record version, history.At(number));
   // That stage ends as soon as the table has a version.
   return CatchUpVersion(graph_, copies_, peers_, history.table(), version.root, version.tier,
                         net::kRestoreStage);
 }
 
-uint64_t Curator::RevisionAfter(uint64_t revision) const {
+uint64_t RetentionService::RevisionAfter(uint64_t revision) const {
   return NextRevision(revision, ledger_.roster(), peers_.NowMs());
 }
 
-Result<int64_t> Curator::SurelyAgoMs(uint64_t seconds) {
+Result<int64_t> RetentionService::SurelyAgoMs(uint64_t seconds) {
   if (seconds == 0) return std::numeric_limits<int64_t>::max();
   const auto span_ms = static_cast<int64_t>(std::min<uint64_t>(seconds, kGraceMax.count()) * 1000);
   if (!peers_.SurelyAgoMs(span_ms)) peers_.Ping();
@@ -237,7 +237,7 @@ Result<int64_t> Curator::SurelyAgoMs(uint64_t seconds) {
               "too few origins answer to tell how old the versions are");
 }
 
-std::chrono::milliseconds Curator::GraceLeft(const origin::Drop& drop) const {
+std::chrono::milliseconds RetentionService::GraceLeft(const origin::Drop& drop) const {
   const int64_t grace_ms = drop.grace_ms > 0 ? drop.grace_ms : kUsualGrace.count();
   const std::optional<int64_t> ago_ms = peers_.SurelyAgoMs(grace_ms);
   if (!ago_ms) return kClocksAwaited;
@@ -245,8 +245,8 @@ std::chrono::milliseconds Curator::GraceLeft(const origin::Drop& drop) const {
   return std::chrono::milliseconds(std::min(drop.ends_ms - grace_ms - *ago_ms, grace_ms));
 }
 
-Result<net::ExpireReply> Curator::Expire(const std::string& table,
-                                         const net::ExpireRequest& request) {
+Result<net::ExpireReply> RetentionService::Expire(const std::string& table,
+                                                  const net::ExpireRequest& request) {
   if (request.keep_last == 0) {
     return Fail(Code::kInvalid, Reason::kBadRule,
                 "the latest version can't expire; keep at least 1");
@@ -270,7 +270,8 @@ Result<net::ExpireReply> Curator::Expire(const std::string& table,
   return reply;
 }
 
-Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequest& request) {
+Result<net::Version> RetentionService::Keep(const std::string& table,
+                                            const net::KeepRequest& request) {
   net::Version version;
   LACUNA_TRY(ChangeRetention(table, [&](const History& history, Retention& retention) -> Status {
     LACUNA_ASSIGN(version, Unexpired(history, request.number));
@@ -292,8 +293,8 @@ Result<net::Version> Curator::Keep(const std::string& table, const net::KeepRequ
   return version;
 }
 
-Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,
-                              Change& change) const {
+Result<Tag> RetentionService::DraftTag(const net::TagRequest& request, const Tag& from,
+                                       Change& change) const {
   Tag to = from;
   to.removed = request.tables.empty();
   if (to.removed || (from.id == request.id && from.revision > 0)) return to.removed ? to : from;
@@ -318,7 +319,8 @@ Result<Tag> Curator::DraftTag(const net::TagRequest& request, const Tag& from,
   return to;
 }
 
-Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Identity& publisher) {
+Result<net::Tag> RetentionService::SetTag(const net::TagRequest& request,
+                                          const net::Identity& publisher) {
   const std::string& name = request.name;
   LACUNA_TRY(format::CheckTagName(name));
   if (request.id.size() > net::kCommitIdBytesMax) {
@@ -371,8 +373,9 @@ Result<net::Tag> Curator::SetTag(const net::TagRequest& request, const net::Iden
 }
 
 // Returns the last version of the table that is dropped.
-Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropRequest& request,
-                                    Retention& retention, net::DropReply& reply) const {
+Result<uint64_t> RetentionService::DraftDrop(const History& history,
+                                             const net::DropRequest& request, Retention& retention,
+                                             net::DropReply& reply) const {
   const uint64_t head = history.state().head;
   LACUNA_ASSIGN(const TierTime now, peers_.AgreedTime());
   const int64_t now_ms = now.now_ms;
@@ -420,8 +423,9 @@ Result<uint64_t> Curator::DraftDrop(const History& history, const net::DropReque
 }
 
 // Gives `reply.last` only its number.
-MaybeReceipt Curator::DraftDropOrUndo(const History& history, const net::DropRequest& request,
-                                      Retention& retention, net::DropReply& reply) const {
+MaybeReceipt RetentionService::DraftDropOrUndo(const History& history,
+                                               const net::DropRequest& request,
+                                               Retention& retention, net::DropReply& reply) const {
   uint64_t& last = reply.last.token.number;
   if (request.number == 0 || request.number > history.state().head)
     return CheckExists(history, request.number).error();
@@ -450,7 +454,8 @@ MaybeReceipt Curator::DraftDropOrUndo(const History& history, const net::DropReq
   return stored;
 }
 
-Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRequest& request) {
+Result<net::DropReply> RetentionService::Drop(const std::string& table,
+                                              const net::DropRequest& request) {
   net::DropReply reply;
   LACUNA_TRY(ChangeTable(table, [&](const History& history, Retention& retention) {
     return DraftDropOrUndo(history, request, retention, reply);
@@ -461,7 +466,7 @@ Result<net::DropReply> Curator::Drop(const std::string& table, const net::DropRe
   return reply;
 }
 
-Status Curator::EndGraces(const std::string& table) {
+Status RetentionService::EndGraces(const std::string& table) {
   return ChangeRetention(table, [&](const History& /*history*/, Retention& retention) {
     retention.EndGraces(peers_.NowMs(),
                         [&](const origin::Drop& drop) { return GraceLeft(drop).count() <= 0; });
@@ -469,7 +474,7 @@ Status Curator::EndGraces(const std::string& table) {
   });
 }
 
-Status Curator::NoteWrongDates(const std::string& table) {
+Status RetentionService::NoteWrongDates(const std::string& table) {
   const History known = ledger_.Of(table);
   LACUNA_ASSIGN(const TimeSpans spans, MisdatedTimes(known, peers_.NowMs(), peers_.clock().Read()));
   if (spans == known.state().misdated_times) return {};
@@ -489,7 +494,7 @@ Status Curator::NoteWrongDates(const std::string& table) {
   return Contended("table " + table);
 }
 
-Status Curator::AcceptHistory(std::optional<int64_t> seen_ms) {
+Status RetentionService::AcceptHistory(std::optional<int64_t> seen_ms) {
   const std::string what = "what hosts accept";
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
@@ -507,8 +512,9 @@ Status Curator::AcceptHistory(std::optional<int64_t> seen_ms) {
 }
 
 // A table's times always rise, so a later version settles that table without a write.
-Status Curator::SettleByLaterVersions(int64_t time_ms, const std::vector<std::string>& tables,
-                                      const Error& no_write) {
+Status RetentionService::SettleByLaterVersions(int64_t time_ms,
+                                               const std::vector<std::string>& tables,
+                                               const Error& no_write) {
   if (tables.empty()) return no_write;
   for (const History& history : ledger_.Of(tables)) {
     const TableState& state = history.state();
@@ -523,7 +529,7 @@ Status Curator::SettleByLaterVersions(int64_t time_ms, const std::vector<std::st
   return {};
 }
 
-Status Curator::Settle(int64_t time_ms, const std::vector<std::string>& tables) {
+Status RetentionService::Settle(int64_t time_ms, const std::vector<std::string>& tables) {
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     if (IsSettled(time_ms)) return {};
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());

@@ -1,4 +1,4 @@
-#include "origin/upkeep/steward.h"
+#include "origin/upkeep/repair_service.h"
 
 #include <spdlog/spdlog.h>
 
@@ -61,7 +61,8 @@ std::map<std::string, net::Labels> CatalogLabels(const Options& options) {
 
 }  // namespace
 
-Steward::Steward(Core& core, Scrubber& scrubber, const Options& options, std::stop_token stop)
+RepairService::RepairService(Core& core, Scrubber& scrubber, const Options& options,
+                             std::stop_token stop)
     : core_(core),
       scrubber_(scrubber),
       catalog_labels_(CatalogLabels(options)),
@@ -75,7 +76,7 @@ Steward::Steward(Core& core, Scrubber& scrubber, const Options& options, std::st
   if (core_.bucket() != nullptr) scrubber.ScrubStubsWith(*core_.bucket());
 }
 
-Steward::Moment Steward::Now() const {
+RepairService::Moment RepairService::Now() const {
   const Peers& peers = core_.peers();
   Moment now{core_.ledger().changes(),
              core_.store().damage_count(),
@@ -86,8 +87,8 @@ Steward::Moment Steward::Now() const {
   return now;
 }
 
-Result<std::vector<bool>> Steward::AreWanted(const std::string& table,
-                                             const std::vector<Digest>& files) {
+Result<std::vector<bool>> RepairService::AreWanted(const std::string& table,
+                                                   const std::vector<Digest>& files) {
   const MutexLock lock(working_);
   LACUNA_TRY(core_.catalog().Refresh());
   if (!seen_) return std::vector(files.size(), true);
@@ -99,7 +100,7 @@ Result<std::vector<bool>> Steward::AreWanted(const std::string& table,
   return wanted;
 }
 
-void Steward::Tick() {
+void RepairService::Tick() {
   const MutexLock lock(working_);
   lapsed_.merge(core_.leases().TakeLapsed());
   const Duration recount_interval =
@@ -115,12 +116,12 @@ void Steward::Tick() {
   if (IsDue(Now()) && core_.catalog().Refresh()) Round();
 }
 
-bool Steward::HasWorkLeft() const {
+bool RepairService::HasWorkLeft() const {
   return chores_.totals().missing > 0 || chores_.totals().surplus > 0 || !failure_.empty() ||
          !unheard_.empty() || !survey_.Unfinished().empty() || !core_.peers().Offering().empty();
 }
 
-bool Steward::IsDue(const Moment& now) {
+bool RepairService::IsDue(const Moment& now) {
   const Deadline time = Clock::now();
   const bool is_busy = std::exchange(changes_at_tick_, now.ledger_changes) != now.ledger_changes;
   if (!is_busy) busy_since_ = time;
@@ -132,7 +133,7 @@ bool Steward::IsDue(const Moment& now) {
          (time >= retry_due_ && HasWorkLeft()) || (time >= resting_until_ && !to_recount_.empty());
 }
 
-void Steward::Round() {
+void RepairService::Round() {
   const auto note = [&](const Status& status) {
     if (!status && status.error().code != Code::kCancelled) failure_ = status.error().message;
     return status.ok();
@@ -183,7 +184,7 @@ void Steward::Round() {
   PublishOutcome();
 }
 
-Status Steward::PlanForNewDuties(const Circumstances& circumstances, Visits& visits) {
+Status RepairService::PlanForNewDuties(const Circumstances& circumstances, Visits& visits) {
   ForgetFailures();
   resting_until_ = After(kRestPerBlob * survey_.needed_blobs());
   chores_.SetConditions({circumstances.ailments, circumstances.crowded, circumstances.adrift});
@@ -192,7 +193,7 @@ Status Steward::PlanForNewDuties(const Circumstances& circumstances, Visits& vis
   return {};
 }
 
-size_t Steward::PlanRetries(const Ailments& ailments, Visits& visits) {
+size_t RepairService::PlanRetries(const Ailments& ailments, Visits& visits) {
   ForgetFailures();
   for (const std::string& table : survey_.Unfinished()) visits.try_emplace(table);
   std::set<std::string> origins = core_.peers().Offering();
@@ -205,8 +206,8 @@ size_t Steward::PlanRetries(const Ailments& ailments, Visits& visits) {
   return count;
 }
 
-size_t Steward::AskForStages(const std::set<std::string>& origins, const Ailments& ailments,
-                             Visits& visits) {
+size_t RepairService::AskForStages(const std::set<std::string>& origins, const Ailments& ailments,
+                                   Visits& visits) {
   StagedBlobs staged = ShareStages(core_, origins, ailments);
   unheard_ = std::move(staged.silent);
   const bool is_all = unheard_.empty() && origins == Members(core_.peers());
@@ -218,7 +219,7 @@ size_t Steward::AskForStages(const std::set<std::string>& origins, const Ailment
 }
 
 // A change brings the next retry forward, but not into the rest that the last one has earned.
-void Steward::ScheduleRetries(std::optional<Duration> rest) {
+void RepairService::ScheduleRetries(std::optional<Duration> rest) {
   if (rest) {
     retry_due_ = Deadline::max();
     retries_rest_until_ = After(*rest);
@@ -228,13 +229,13 @@ void Steward::ScheduleRetries(std::optional<Duration> rest) {
   retry_due_ = std::max(retries_rest_until_, std::min(retry_due_, due));
 }
 
-void Steward::ForgetFailures() {
+void RepairService::ForgetFailures() {
   unsupplied_ = 0;
   cannot_store_ = false;
   failure_.clear();
 }
 
-void Steward::Recount() {
+void RepairService::Recount() {
   const Deadline began = Clock::now();
   if (began < resting_until_) return;
   while (!to_recount_.empty() && Clock::now() - began < kRecountSlice) {
@@ -242,7 +243,7 @@ void Steward::Recount() {
   }
 }
 
-Status Steward::FetchMissing() {
+Status RepairService::FetchMissing() {
   const Deadline deadline = After(kFetchSlice);
   // Another loss changes what is most urgent.
   while (chores_.Next() != nullptr && Clock::now() < deadline && !stop_.stop_requested() && seen_ &&
@@ -258,7 +259,7 @@ Status Steward::FetchMissing() {
   return {};
 }
 
-Status Steward::FetchSome() {
+Status RepairService::FetchSome() {
   const Chores::Missing next = *chores_.Next();
   const bool is_file = next.blob.kind == BlobKind::kFile;
   const std::vector<BlobId> blobs =
@@ -297,12 +298,12 @@ Status Steward::FetchSome() {
   return stored;
 }
 
-void Steward::NoteTotalsLocked() {
+void RepairService::NoteTotalsLocked() {
   last_.totals = chores_.totals();
   last_.needs_blobs = survey_.needed_blobs() > 0;
 }
 
-void Steward::PublishSurvey(const Moment& moment) {
+void RepairService::PublishSurvey(const Moment& moment) {
   const MutexLock lock(mutex_);
   NoteTotalsLocked();
   last_.moment = moment;
@@ -313,7 +314,7 @@ void Steward::PublishSurvey(const Moment& moment) {
   if (last_.totals.missing == 0 || !survey_.problem().empty()) last_.problem = Problem();
 }
 
-void Steward::PublishOutcome() {
+void RepairService::PublishOutcome() {
   if (std::exchange(logged_, Problem()) != Problem() && !logged_.empty())
     spdlog::warn("{}", logged_);
   const MutexLock lock(mutex_);
@@ -323,9 +324,11 @@ void Steward::PublishOutcome() {
   last_.cannot_store = cannot_store_;
 }
 
-std::string Steward::Problem() const { return failure_.empty() ? survey_.problem() : failure_; }
+std::string RepairService::Problem() const {
+  return failure_.empty() ? survey_.problem() : failure_;
+}
 
-void Steward::CheckDisk() {
+void RepairService::CheckDisk() {
   const Result<uint64_t> free_bytes = core_.store().FreeBytes();
   const Status room = core_.store().CheckRoom(0);
   const bool crowded = core_.copies().IsCrowded();
@@ -335,12 +338,12 @@ void Steward::CheckDisk() {
   crowded_ = crowded;
 }
 
-bool Steward::full() const {
+bool RepairService::full() const {
   const MutexLock lock(mutex_);
   return !disk_ || crowded_ || last_.cannot_store;
 }
 
-Backlog Steward::backlog() const {
+Backlog RepairService::backlog() const {
   // In this order, since a doubt that ends badly adds to the damage first.
   const bool has_doubts = core_.bucket() != nullptr && core_.bucket()->has_doubts();
   const Moment now = Now();
@@ -353,7 +356,7 @@ Backlog Steward::backlog() const {
           .idle = last_.Idle()};
 }
 
-int64_t Steward::Report::AgeMs(const Moment& now) const {
+int64_t RepairService::Report::AgeMs(const Moment& now) const {
   if (!complete || moment.circumstances != now.circumstances ||
       moment.damage_count != now.damage_count)
     return -1;
@@ -361,18 +364,18 @@ int64_t Steward::Report::AgeMs(const Moment& now) const {
                        : std::chrono::ceil<std::chrono::milliseconds>(Clock::now() - began).count();
 }
 
-std::optional<uint64_t> Steward::Report::FewestCopies(size_t wanted) const {
+std::optional<uint64_t> RepairService::Report::FewestCopies(size_t wanted) const {
   if (!totals.short_blobs.empty()) return totals.short_blobs.begin()->first;
   return needs_blobs ? std::optional(wanted) : std::nullopt;
 }
 
-std::set<std::string> Steward::Report::Idle() const {
+std::set<std::string> RepairService::Report::Idle() const {
   std::set<std::string> idle = moment.circumstances.down;
   idle.insert(moment.circumstances.adrift.begin(), moment.circumstances.adrift.end());
   return idle;
 }
 
-std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
+std::vector<net::CatalogMemberStatus> RepairService::CatalogMembers() const {
   std::vector<net::CatalogMemberStatus> members = core_.catalog().members();
   for (net::CatalogMemberStatus& member : members) {
     const auto labels = catalog_labels_.find(member.address);
@@ -381,8 +384,8 @@ std::vector<net::CatalogMemberStatus> Steward::CatalogMembers() const {
   return members;
 }
 
-Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adrift,
-                           std::vector<std::set<std::string>> repairing) const {
+Exposure RepairService::exposure(std::set<std::string> down, std::set<std::string> adrift,
+                                 std::vector<std::set<std::string>> repairing) const {
   Exposure exposure{.roster = core_.ledger().roster(), .catalog = CatalogMembers()};
   down.merge(core_.peers().DownFor({}));
   adrift.merge(core_.peers().Adrift());
@@ -415,7 +418,7 @@ Exposure Steward::exposure(std::set<std::string> down, std::set<std::string> adr
   return exposure;
 }
 
-net::OriginStatus Steward::status() const {
+net::OriginStatus RepairService::status() const {
   const Status catalog = core_.catalog().health();
   const bool full = core_.catalog().full();
   const std::set<std::string> conflicts = core_.ledger().conflicts();

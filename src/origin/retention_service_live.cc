@@ -1,8 +1,8 @@
 // The expiry of a live table's versions.
 #include <algorithm>
 
-#include "origin/curator.h"
 #include "origin/replication/graph.h"
+#include "origin/retention_service.h"
 
 namespace lacuna::origin {
 namespace {
@@ -36,7 +36,7 @@ std::set<uint64_t> Unkept(const History& history, uint64_t first, uint64_t end) 
 }  // namespace
 
 // Any commit defeats the compare-and-set, so the versions' times are read before it begins.
-Status Curator::ExpireLive(const format::Root& head, const format::Live& live) {
+Status RetentionService::ExpireLive(const format::Root& head, const format::Live& live) {
   const History seen = ledger_.Of(head.table);
   const uint64_t first = std::max<uint64_t>(live.since, 1);
   if (first >= head.number || head.number > seen.state().head) return {};

@@ -1,4 +1,4 @@
-#include "origin/tender.h"
+#include "origin/live_merge_service.h"
 
 #include <spdlog/spdlog.h>
 
@@ -28,7 +28,7 @@ constexpr Duration kExpiryPauseMax = 1min;
 
 }  // namespace
 
-bool Tender::FallsToThis(const std::string& table) const {
+bool LiveMergeService::FallsToThis(const std::string& table) const {
   const Peers& peers = core_.peers();
   if (peers.lone()) return true;
   const auto placement = peers.placement();
@@ -39,7 +39,7 @@ bool Tender::FallsToThis(const std::string& table) const {
   return true;
 }
 
-Status Tender::Follow(const std::string& table) {
+Status LiveMergeService::Follow(const std::string& table) {
   const History history = core_.ledger().Of(table);
   const TableState& state = history.state();
   format::Root head;
@@ -58,7 +58,7 @@ Status Tender::Follow(const std::string& table) {
   return {};
 }
 
-void Tender::Reap(const std::string& table, Lane& lane) {
+void LiveMergeService::Reap(const std::string& table, Lane& lane) {
   if (Clock::now() >= lane.given_up) lane.merger.reset();
   const std::optional<bool> succeeded = lane.merger ? lane.merger->Succeeded() : std::nullopt;
   if (!succeeded) return;
@@ -75,7 +75,7 @@ void Tender::Reap(const std::string& table, Lane& lane) {
   lane.starts_over = std::min(lane.starts_over, After(kLeftOutFor));
 }
 
-Status Tender::Plan(const Tended& tended, Lane& lane) {
+Status LiveMergeService::Plan(const Tended& tended, Lane& lane) {
   const format::Root& head = tended.head;
   if (Clock::now() >= lane.starts_over || LastPossibleRollback(head) > lane.planned) {
     lane.since = 0;
@@ -98,7 +98,7 @@ Status Tender::Plan(const Tended& tended, Lane& lane) {
 }
 
 // Those that have waited longest go first.
-void Tender::StartMergers() {
+void LiveMergeService::StartMergers() {
   std::multimap<Deadline, std::pair<const Tended*, Lane*>> waiting;
   size_t running = 0;
   for (auto& [table, tended] : tables_) {
@@ -118,15 +118,15 @@ void Tender::StartMergers() {
   }
 }
 
-void Tender::Expire(Tended& tended) {
+void LiveMergeService::Expire(Tended& tended) {
   if (Clock::now() < tended.next_expiry) return;
-  const Status expired = core_.curator().ExpireLive(tended.head, tended.live);
+  const Status expired = core_.retention().ExpireLive(tended.head, tended.live);
   if (!expired) spdlog::debug("can't expire {}: {}", tended.head.table, expired.error().message);
   tended.next_expiry =
       After(std::clamp<Duration>(tended.live.keep_versions / 10, kExpiryPauseMin, kExpiryPauseMax));
 }
 
-void Tender::Tick() {
+void LiveMergeService::Tick() {
   const Peers& peers = core_.peers();
   if (!peers.switched()) return;
   // Before the heads are read, so that those have the mergers' commits.

@@ -1,4 +1,4 @@
-// The Curator's part in receipts. origin/catalog/receipts.h says where they are kept.
+// The RetentionService's part in receipts. origin/catalog/receipts.h says where they are kept.
 
 #include <algorithm>
 #include <set>
@@ -7,7 +7,7 @@
 
 #include "origin/catalog/messages.h"
 #include "origin/catalog/versions.h"
-#include "origin/curator.h"
+#include "origin/retention_service.h"
 
 namespace lacuna::origin {
 namespace {
@@ -31,8 +31,8 @@ std::vector<std::string> JoinMaps(const net::Receipt& earlier, const net::Receip
 
 }  // namespace
 
-Status Curator::AddReceipt(const History& history, StoredReceipt stored, Change& change,
-                           Mark& mark) const {
+Status RetentionService::AddReceipt(const History& history, StoredReceipt stored, Change& change,
+                                    Mark& mark) const {
   net::Receipt& receipt = stored.receipt;
   LACUNA_TRY(CheckReceipt(receipt));
   if (receipt.time_ms == 0) receipt.time_ms = peers_.NowMs();
@@ -52,7 +52,7 @@ Status Curator::AddReceipt(const History& history, StoredReceipt stored, Change&
   return {};
 }
 
-Status Curator::StoreReceipt(const std::string& table, const net::Receipt& receipt) {
+Status RetentionService::StoreReceipt(const std::string& table, const net::Receipt& receipt) {
   return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
     if (receipt.number == 0 || receipt.number > history.state().head)
       return CheckExists(history, receipt.number).error();
@@ -73,8 +73,8 @@ Status Curator::StoreReceipt(const std::string& table, const net::Receipt& recei
   });
 }
 
-Status Curator::SettleReceipt(const std::string& table, const std::string& verb,
-                              const std::string& id) {
+Status RetentionService::SettleReceipt(const std::string& table, const std::string& verb,
+                                       const std::string& id) {
   return ChangeTable(table, [&](const History& history, Retention& /*retention*/) -> MaybeReceipt {
     const Tag from = ledger_.TagOf(NameOfReceipt(table, verb, id));
     LACUNA_ASSIGN(const auto stored, FindStoredReceipt(ledger_, history, verb, id));
@@ -83,8 +83,8 @@ Status Curator::SettleReceipt(const std::string& table, const std::string& verb,
   });
 }
 
-Result<net::ReceiptsReply> Curator::Receipts(const std::string& table,
-                                             const net::ReceiptsRequest& request) {
+Result<net::ReceiptsReply> RetentionService::Receipts(const std::string& table,
+                                                      const net::ReceiptsRequest& request) {
   if (request.store) LACUNA_TRY(StoreReceipt(table, *request.store));
   for (const std::string& id : request.settle) LACUNA_TRY(SettleReceipt(table, request.verb, id));
   if (request.id.empty() && request.open_with.empty()) return net::ReceiptsReply();

@@ -20,10 +20,10 @@ namespace lacuna::origin {
 
 // A table falls to the first origin that is well in the rank of its name. Nothing is stored, and
 // two origins that both take a table for theirs only waste work. Not thread-safe, but for counts.
-class Tender {
+class LiveMergeService {
  public:
   // `self` is where a process on this machine reaches this origin. `start` may be empty.
-  Tender(Core& core, std::string self, MergerStarter start)
+  LiveMergeService(Core& core, std::string self, MergerStarter start)
       : core_(core), self_(std::move(self)), start_(std::move(start)) {}
 
   // Does what is due. It waits for the catalog, but for no merge.
