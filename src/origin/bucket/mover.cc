@@ -150,8 +150,7 @@ bool Mover::Step(size_t threads_max) {
     const MutexLock lock(mutex_);
     freed_.insert({table, blob.digest});
   }
-  // An origin of an earlier release could not repair a copy from a stub.
-  const bool may_move = Clock::now() >= paused_until_ && peers_.switched();
+  const bool may_move = Clock::now() >= paused_until_;
   if (may_move && !counted_) failure_ = Count();
   std::vector<Move> moves = may_move && counted_ ? Plan() : std::vector<Move>();
   if (counted_ && by_due_.empty() && ExcessBytes() <= 0) failure_ = {};

@@ -183,8 +183,7 @@ Status Stubs::Borrow(const TableFile& file) {
 Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file) {
   const auto engaged = Engage(file);
   const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
-  // An earlier release does not know the question, and has only whole files.
-  if (!uses) return peers_.switched() ? Copied::kNo : Copied::kNoForItIsWhole;
+  if (!uses) return Copied::kNo;
   if (uses->front().whole || !uses->front().stubbed) return Copied::kNoForItIsWhole;
   const Right right = uses->front().stub ? Right::kOwn : Right::kStranger;
   const std::optional<Stub>& theirs =
@@ -361,7 +360,7 @@ bool Stubs::OthersCanGive(const TableFile& file) {
   if (!footer) return false;
   const auto can_give = [&](const std::string& address) {
     const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
-    if (!uses) return !peers_.switched();
+    if (!uses) return false;
     const FileUse& use = uses->front();
     if (use.whole || !use.stub) return use.whole;
     if (!own.whole && own.stub && own.stub->object.url == use.stub->object.url) return true;
