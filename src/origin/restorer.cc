@@ -166,9 +166,6 @@ Status EnsureCopies(Core& core, const std::string& table, const TableState& stat
         return Fail(Code::kInvalid, Reason::kBadHistory,
                     "{}@{} does not follow the version before it", table, record.number);
       }
-      if (const Status readable = CheckAllCanRead(root, core.peers()); !readable) {
-        return WithContext("can't restore " + table, readable.error());
-      }
       roots.push_back(record.root);
     }
   }
