@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include <sys/un.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -59,7 +60,13 @@ constexpr size_t kHelpersPerQuery = 8;
 uint64_t DefaultMemoryBytes() {
   const auto machine = static_cast<uint64_t>(::sysconf(_SC_PHYS_PAGES)) * ::sysconf(_SC_PAGESIZE);
   const uint64_t group = ReadGroupLimits().memory_bytes.value_or(machine);
-  return std::max(std::min(machine / 4, group / 4 * 3), kMemoryBytesMin);
+  uint64_t bytes = std::min(machine / 4, group / 4 * 3);
+  // `ulimit -v` and `-d` also count addresses that are only reserved, as for threads' stacks.
+  for (const auto resource : {RLIMIT_AS, RLIMIT_DATA}) {
+    if (rlimit limit{}; ::getrlimit(resource, &limit) == 0)
+      bytes = std::min<uint64_t>(bytes, limit.rlim_cur / 4);
+  }
+  return std::max(bytes, kMemoryBytesMin);
 }
 
 // The server replaces a leftover socket file, which must not be another host's live one.
