@@ -151,6 +151,9 @@ Status DiscardStagedList(const Path& list) {
 
 Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& list,
                      const Workspace& workspace) {
+  // The list's commit ends the stage of this name, which would otherwise keep the files for days.
+  const std::string list_id = NewListId();
+  table.tier().SetStage(table.name(), list_id);
   Publication publication(table, request, workspace);
   LACUNA_TRY(publication.Prepare());
   LACUNA_TRY(publication.basis_status());
@@ -180,7 +183,7 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   const std::optional<Snapshot>& head = publication.head();
   const format::Token seen = head ? head->version.token : format::Token();
   bytes +=
-      StagedListEncoder::End(NewListId(), seen.number, publication.files(),
+      StagedListEncoder::End(list_id, seen.number, publication.files(),
                              publication.asked_removals(), publication.typed().words, seen.root);
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes));
   publication.HoldForFollowers();
