@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import weakref
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -43,6 +44,23 @@ def cpu_seconds(pids: Iterable[int]) -> list[float]:
     return [total(pid) / os.sysconf("SC_CLK_TCK") for pid in pids]
 
 
+_NODES: "weakref.WeakValueDictionary[int, Node]" = weakref.WeakValueDictionary()
+
+
+def nodes_below(folders: Iterable[Path]) -> list["Node"]:
+    """The nodes that this process has run, and whose logs are in those folders."""
+    wanted = set(folders)
+    return [node for node in list(_NODES.values()) if wanted.intersection(node.log.parents)]
+
+
+def _describe_exit(code: int | None) -> str:
+    if code is None:
+        return "ended in a way that this kernel does not tell"
+    if code < 0:
+        return f"was ended by signal {-code} ({signal.strsignal(-code)})"
+    return f"exited with status {code}"
+
+
 @dataclass
 class Node:
     name: str
@@ -56,11 +74,15 @@ class Node:
     _handle: int | None = field(default=None, repr=False)
     _earlier_log_bytes: int = field(default=0, repr=False)
     child: subprocess.Popen[bytes] | None = field(default=None, repr=False)
+    _earlier_endings: list[str] = field(default_factory=list, repr=False)
+    _last_signal: int | None = field(default=None, repr=False)  # That reached this process.
 
     def adopt(self, pid: int) -> None:
         """Signals go through a descriptor, so that a reused pid is never hit."""
         self.pid = pid
         self._handle = pidfd.open_process(pid)
+        self._last_signal = None
+        _NODES[id(self)] = self
 
     def start(self, wait: bool = True, **options: Any) -> None:
         """Starts a node that is down. `options` go to Popen."""
@@ -76,7 +98,32 @@ class Node:
     def wait_ready(self) -> None:
         wait_until(lambda: not self.running() or self.listening(), f"{self.name} to listen")
         if not self.running():
-            raise RuntimeError(f"{self.name} ended at start: {self.log.read_text()[-2000:]}")
+            log = self.log.read_text()[-2000:]
+            raise RuntimeError(f"{self.name} ended at start: {log}\n{self.endings()[-1]}")
+
+    def endings(self) -> list[str]:
+        """A sentence for each process of this node that has ended, oldest first."""
+        if self._handle is None or self.running():
+            return self._earlier_endings
+        sent = "no signal" if self._last_signal is None else f"signal {self._last_signal}"
+        how = _describe_exit(self._exit_code(self._handle))
+        latest = f"{self.name} (pid {self.pid}) {how}. The harness had sent it {sent}."
+        return [*self._earlier_endings, latest]
+
+    def _exit_code(self, handle: int) -> int | None:
+        if self.child and self.child.pid == self.pid:
+            return self.child.wait()
+        with contextlib.suppress(OSError):
+            code = pidfd.exit_code(handle)
+            if code is not None:
+                return code
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                zombie = Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2].split()
+                code = os.waitstatus_to_exitcode(int(zombie[49]))
+            # If its parent has reaped it meanwhile, the id may already be another process's.
+            reaped = pidfd.exit_code(handle)
+            return code if reaped is None else reaped
+        return None
 
     def running(self) -> bool:
         return self._handle is not None and not self._ended_within(0)
@@ -97,6 +144,8 @@ class Node:
 
     def send_signal(self, number: int) -> None:
         if self._handle is not None:
+            if number not in (signal.SIGSTOP, signal.SIGCONT) and self.running():
+                self._last_signal = int(number)
             with contextlib.suppress(ProcessLookupError):
                 pidfd.send_signal(self._handle, number)
 
@@ -122,10 +171,9 @@ class Node:
         if not self._ended_within(60):
             self.kill()
             raise TimeoutError(f"{self.name} ignored signal {number}")
+        self._earlier_endings = self.endings()
         os.close(self._handle)
         self._handle = None
-        if self.child:
-            self.child.wait()
 
     def kill(self) -> None:
         self.stop(signal.SIGKILL)

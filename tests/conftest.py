@@ -2,8 +2,11 @@ import contextlib
 import itertools
 import os
 import re
+import shlex
 import shutil
 import signal
+import sys
+import uuid
 
 import pytest
 
@@ -26,9 +29,21 @@ def pytest_configure():
         use_own_loopback()
 
 
+def pytest_xdist_setupnodes(specs):
+    """Each process that runs tests has its own process ids, so that a signal to an id that has
+    been reused can't end a node of another test."""
+    for spec in specs:
+        spec.python = shlex.join([str(ROOT / "scripts/with-own-pids"), sys.executable])
+        # The sanitizer names each report after a process id.
+        if reports := os.environ.get("LACUNA_RACE_REPORTS"):
+            log_path = f"log_path='{reports}/{uuid.uuid4().hex}'"
+            spec.env["TSAN_OPTIONS"] = f"{os.environ['TSAN_OPTIONS']} {log_path}"
+
+
 # What `.ci/run` does not install, and what a sanitizer, the kernel or an absent ../shared rules out.
 SKIPS_THAT_CI_ALLOWS = re.compile(
     r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|LACUNA_0_4_0|sanitizer|any one build|socket buffers"
+    r"|this kernel"
 )
 
 

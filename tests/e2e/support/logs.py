@@ -1,9 +1,10 @@
-"""What a failed test's nodes logged."""
+"""What a failed test's nodes logged, and how they ended."""
 
 import re
 import shutil
 
 from harness.cluster import Cluster
+from harness.node import nodes_below
 from harness.program import ROOT
 
 KEPT = ROOT / "build/failed-tests"
@@ -29,4 +30,6 @@ def keep_logs(item):
         copies.append(kept / log.relative_to(folder))
         copies[-1].parent.mkdir(parents=True, exist_ok=True)
         shutil.copyfile(log, copies[-1])
-    return [(f"End of {copy}", tail(copy)) for copy in copies[:LOGS_SHOWN]]
+    sections = [(f"End of {copy}", tail(copy)) for copy in copies[:LOGS_SHOWN]]
+    endings = [line for node in nodes_below(folders) for line in node.endings()]
+    return [*sections, ("How nodes ended", "\n".join(endings) or "None has ended.")]

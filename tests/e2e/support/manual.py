@@ -1,6 +1,5 @@
 """Runs the examples in the Markdown pages."""
 
-import contextlib
 import os
 import re
 import signal
@@ -9,7 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from harness.program import LACUNA, ROOT
+from harness.program import LACUNA, ROOT, wait_until
 
 
 def examples(page, language):
@@ -37,9 +36,12 @@ def run_script(script, folder, **variables):
             start_new_session=True,
         )
         try:
-            assert shell.wait(timeout=300) == 0
+            # Until the shell is reaped, no other process can get the id of its group.
+            has_ended = os.WEXITED | os.WNOHANG | os.WNOWAIT
+            wait_until(lambda: os.waitid(os.P_PID, shell.pid, has_ended), "the script", 300)
         finally:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(shell.pid, signal.SIGKILL)
+            os.killpg(shell.pid, signal.SIGKILL)
+            shell.wait()
+        assert shell.returncode == 0
         output.seek(0)
         return output.read()
