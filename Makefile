@@ -6,8 +6,8 @@ PREFIX ?= /usr/local
 # A compiler needs up to 1.5 GB.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { n = int($$2 / 1500000); print n < 1 ? 1 : n < cores ? n : cores }' /proc/meminfo)
 # An end-to-end test mostly waits for its nodes. Under a sanitizer they need more processor time.
-TEST_JOBS ?= $(shell nproc)
-SANITIZED_JOBS ?= $(shell echo $$(( ($(TEST_JOBS) * 3 + 3) / 4 )))
+TEST_JOBS ?= $(shell echo $$(( $$(nproc) * 5 / 4 )))
+SANITIZED_JOBS ?= $(shell echo $$(( ($(TEST_JOBS) * 3 + 4) / 5 )))
 CXX_FILES = $(shell find src bench fuzz engine -name '*.cc' -o -name '*.h')
 
 .PHONY: build program env lakes demo test build-asan build-tsan test-asan test-tsan test-matrix lint format package \
@@ -41,8 +41,9 @@ lakes: $(foreach name,minio delta iceberg drivers sqlalchemy dask,.conda-$(name)
 
 test: build lakes
 	@# The last unit tests are a few long ones, so they all run beside the others.
-	ctest --test-dir build --parallel $$(( ($(TEST_JOBS) + 3) / 4 )) --output-on-failure >build/unit-tests.log & \
-	  $(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal; status=$$?; \
+	scripts/with-own-pids ctest --test-dir build --parallel $$(( ($(TEST_JOBS) + 4) / 5 )) \
+	  --output-on-failure >build/unit-tests.log & \
+	  $(PYTHON) -m pytest -n $(TEST_JOBS) --dist worksteal --times=build/test-times/release.tsv; status=$$?; \
 	  wait $$! || status=1; grep -vE '^ +Start | Passed ' build/unit-tests.log; exit $$status
 
 build-asan build-tsan: build-%: env
