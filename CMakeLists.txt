@@ -19,9 +19,17 @@ add_compile_definitions(_GLIBCXX_USE_PTHREAD_COND_CLOCKWAIT=1)
 add_link_options(-Wl,--as-needed -Wl,--gc-sections)
 include_directories(src)
 
+# Every program reads the clocks and times its waits through src/base/test_clock.cc.
+add_library(lacuna_test_clock INTERFACE)
+foreach(symbol _ZNSt6chrono3_V212steady_clock3nowEv _ZNSt6chrono3_V212system_clock3nowEv
+               clock_gettime pthread_cond_clockwait)
+  target_link_options(lacuna_test_clock INTERFACE LINKER:--wrap=${symbol},--undefined=__wrap_${symbol})
+endforeach()
+
 # Each folder may use only those above it.
 lacuna_folder(base OpenSSL::Crypto SQLite3::SQLite3 PkgConfig::xxhash Boost::headers spdlog::spdlog
                    nlohmann_json::nlohmann_json)
+target_link_libraries(lacuna_base PUBLIC lacuna_test_clock)
 lacuna_folder(format lacuna_base PkgConfig::zstd)
 lacuna_folder(net lacuna_format OpenSSL::SSL prometheus-cpp::core)
 lacuna_folder(rules lacuna_net)

@@ -1,16 +1,22 @@
 """A local cluster, started by `lacuna cluster up`."""
 
 import json
+import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 from typing import Any
 
+from harness.controls import CONTROLS_FLAG
 from harness.node import Node
 from harness.program import LACUNA, Argument, command_line, run, wait_until
 
 
 class Cluster:
-    """Use it in a `with` block. Keywords become config keys of every host or origin."""
+    """Use it in a `with` block. Keywords become config keys of every host or origin.
+
+    With `controls`, its origins and hosts have `Node.controls`. `clock` adds control of their time.
+    """
 
     def __init__(
         self,
@@ -19,6 +25,8 @@ class Cluster:
         hosts: int = 1,
         origin_settings: dict[str, Any] | None = None,
         program: Path = LACUNA,
+        controls: bool = False,
+        clock: bool = False,
         **host_settings: Any,
     ) -> None:
         self.directory = directory
@@ -35,9 +43,12 @@ class Cluster:
             ]
         listing = directory / "cluster.json"
         listing.unlink(missing_ok=True)
-        self._process = subprocess.Popen(
-            command_line("cluster", "up", *flags, program=program), stdout=subprocess.DEVNULL
-        )
+        # Outside `directory`, which tests copy and search.
+        self._sockets = tempfile.mkdtemp(prefix="lacuna-controls-") if controls or clock else None
+        test_flags = [CONTROLS_FLAG + self._sockets] if self._sockets else []
+        test_flags += ["--test-clock=1"] if clock else []
+        line = command_line(*test_flags, "cluster", "up", *flags, program=program)
+        self._process = subprocess.Popen(line, stdout=subprocess.DEVNULL)
         try:
             wait_until(lambda: listing.exists() or self._process.poll() is not None, "nodes", 180)
             self._adopt(json.loads(listing.read_text()))
@@ -103,6 +114,8 @@ class Cluster:
             node.kill()
         self._process.terminate()
         self._process.wait()
+        if self._sockets:
+            shutil.rmtree(self._sockets, ignore_errors=True)
 
     def __enter__(self) -> "Cluster":
         return self

@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 from harness import pidfd
 from harness.config import read_config, write_config
+from harness.controls import CONTROLS_FLAG, Controls
 from harness.host_client import connect_unix
 from harness.program import Argument, run, wait_until
 
@@ -141,6 +142,15 @@ class Node:
         except OSError:
             return False
         return True
+
+    @property
+    def controls(self) -> Controls | None:
+        """Of the process that runs now, if it was started with them."""
+        for word in self.argv:
+            if word.startswith(CONTROLS_FLAG):
+                path = Path(word.removeprefix(CONTROLS_FLAG), str(self.pid))
+                return Controls(path, self.running)
+        return None
 
     def send_signal(self, number: int) -> None:
         if self._handle is not None:

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "cli/etcd_flags.h"
+#include "cli/node/test_flags.h"
 #include "net/tls/authority.h"
 
 namespace lacuna::cli {
@@ -114,6 +115,8 @@ class Preparer {
       draft.config.insert("data", "data");
       draft.node.argv = {programs_ / "lacuna", std::string(net::RoleName(role)), "--config",
                          draft.node.config()};
+      const std::vector<std::string>& test_flags = GivenTestFlags();
+      draft.node.argv.insert(draft.node.argv.begin() + 1, test_flags.begin(), test_flags.end());
       drafts.push_back(std::move(draft));
     }
     return drafts;

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/executor.h"
+#include "base/test_controls.h"
 #include "base/text.h"
 #include "host/freshness/preview_columns.h"
 #include "host/memory_trimmer.h"
@@ -197,6 +198,7 @@ Failure Attempt::Diagnose(Error error) {
 
 Result<Json> Attempt::Release() {
   LACUNA_TRY(source_.Await(Standing::kVouched));
+  PausePoint("before_release", activity_.stop());
   const Timeline::Wait wait(activity_.timeline, Phase::kSyncs);
   LACUNA_TRY(source_.FlushMetadata());
   {
@@ -212,6 +214,7 @@ Result<Json> Attempt::Release() {
   }
   LACUNA_ASSIGN(Json releases, versions_.Release());
   source_.StartLaterFill();
+  PausePoint("after_release", activity_.stop());
   return releases;
 }
 
