@@ -14,6 +14,7 @@ from lacuna._errors import BadValue
 from lacuna._inputs import quoted
 from lacuna._lasting import Lasting
 from lacuna._result import Result
+from lacuna._zones import Zones, batch_in_zones
 
 # Arrow's C++ never calls `scanner`. What it finds instead must fail, and not pass for no rows.
 _NO_FILE = "/dev/null/a Lacuna dataset has no files; use its scanner() or to_table()"
@@ -29,6 +30,7 @@ class Source:
     versions: dict[str, str]
     schema: pa.Schema
     sql_types: Mapping[str, str]
+    zones: Zones
     ask: Callable[[str, list[Any]], Result]
 
 
@@ -75,7 +77,8 @@ class Scan:
         return self._source.ask(sql, self._pushed.params)
 
     def _batches(self, limit: str) -> Iterator[pa.RecordBatch]:
-        batches = self._ask(", ".join(map(quoted, self._needed)), limit).batches()
+        given = self._ask(", ".join(map(quoted, self._needed)), limit).batches()
+        batches = (batch_in_zones(batch, self._source.zones) for batch in given)
         is_plain = self._keep is None and not isinstance(self._columns, Mapping)
         if is_plain and self._needed == self.projected_schema.names:
             yield from batches

@@ -22,10 +22,11 @@ class Host(Queries):
     """A host's socket. Get one from `lacuna.connect`. Threads may share it."""
 
     def __init__(
-        self, socket: str | os.PathLike[str], time_zone: str = "UTC", timeout: Timeout = None
+        self, socket: str | os.PathLike[str], time_zone: str | None = None, timeout: Timeout = None
     ) -> None:
         self.socket = Path(socket).absolute()
-        self.time_zone = time_zone
+        self.time_zone = "UTC" if time_zone is None else time_zone
+        self._was_given_zone = time_zone is not None
         self.timeout = timeout
         self._kept = Kept()
         self._inherited = _environment.inherited(self.socket)
@@ -151,7 +152,7 @@ def connect(
     config: str | os.PathLike[str] | None = None,
     *,
     socket: str | os.PathLike[str] | None = None,
-    time_zone: str = "UTC",
+    time_zone: str | None = None,
     timeout: Timeout = None,
 ) -> Host:
     """Finds the host, and checks that it answers.
@@ -160,7 +161,9 @@ def connect(
         config: The host's config file. The default is $LACUNA_CONFIG, then
             ~/.config/lacuna/config.toml, then /etc/lacuna/config.toml.
         socket: The host's socket, in place of a config file.
-        time_zone: For every query that names none. It is never taken from the machine.
+        time_zone: For every query that names none, and for all columns of `scan_polars` and
+            `dataset`. Without it, queries are in UTC, and those columns have their own zones.
+            It is never taken from the machine.
         timeout: For every query that names none, in place of the host's.
     """
     host = Host(socket or find_socket(config), time_zone, timeout)

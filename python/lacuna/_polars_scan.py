@@ -9,10 +9,12 @@ import pyarrow as pa
 from polars.io.plugins import register_io_source
 from polars.lazyframe import opt_flags
 
+from lacuna._errors import BadValue
 from lacuna._frames import to_polars
 from lacuna._inputs import quoted
 from lacuna._polars_filter import Filter
 from lacuna._result import Result
+from lacuna._zones import Zones, batch_in_zones, schema_in_zones
 
 # Earlier releases panic when they hand a source the filter that they make of `sort().head()`.
 _POLARS_MIN = (1, 44, 1)
@@ -21,7 +23,7 @@ _FRAME_BYTES_MAX = 32 << 20
 
 
 def scan(
-    table: str, sql_types: Mapping[str, str], ask: Callable[[str, list[Any]], Result]
+    table: str, sql_types: Mapping[str, str], zones: Zones, ask: Callable[[str, list[Any]], Result]
 ) -> pl.LazyFrame:
     """`ask` takes SQL and its parameters, and always reads the same version."""
     if tuple(map(int, re.findall(r"\d+", pl.__version__)[:3])) < _POLARS_MIN:
@@ -33,7 +35,9 @@ def scan(
     # This pass drops `maintain_order` below a `head` of a frame that has several uses. No source
     # can keep it from that, and a join gives a frame whose `collect` is not ours.
     opt_flags.DEFAULT_QUERY_OPT_FLAGS.check_order_observe = False
-    schema = to_polars(ask(f"FROM {quoted(table)} LIMIT 0", []).to_arrow()).schema
+    _check_zones(zones)
+    in_query_zone = ask(f"FROM {quoted(table)} LIMIT 0", []).schema
+    schema = to_polars(pa.Table.from_batches([], schema_in_zones(in_query_zone, zones))).schema
 
     def read(
         columns: list[str] | None, predicate: pl.Expr | None, rows_max: int | None, _: int | None
@@ -51,7 +55,8 @@ def scan(
             sql, params = f"{sql} WHERE {pushed.sql}", pushed.params
         result = ask(sql, params)
         result._prefer_views()
-        frames = (to_polars(pa.Table.from_batches([batch])) for batch in result.batches())
+        batches = (batch_in_zones(batch, zones) for batch in result.batches())
+        frames = (to_polars(pa.Table.from_batches([batch])) for batch in batches)
         for piece in _of_one_height(
             frame if predicate is None else frame.filter(predicate).select(wanted)
             for frame in frames
@@ -60,6 +65,18 @@ def scan(
 
     # If it may share a source between two uses, Polars lets a later filter overwrite theirs.
     return _keeping_limits(register_io_source(read, schema=schema, is_pure=False), schema)
+
+
+def _check_zones(zones: Zones) -> None:
+    for (column, *_), zone in zones.items():
+        try:
+            pl.Series(dtype=pl.Datetime("us", "UTC")).dt.convert_time_zone(zone)
+        except pl.exceptions.PolarsError:
+            raise BadValue(
+                f"the files have {column!r} in the zone {zone!r}, which Polars lacks; name a zone "
+                'for all columns, as in lacuna.connect(time_zone="Asia/Kolkata")',
+                "bad_parameters",
+            ) from None
 
 
 def _of_one_height(frames: Iterator[pl.DataFrame]) -> Iterator[pl.DataFrame]:

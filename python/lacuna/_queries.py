@@ -16,6 +16,7 @@ from lacuna._kept import Kept
 from lacuna._progress import Progress, ProgressCallback, showing
 from lacuna._result import Result
 from lacuna._transport import Frame, Json, Reply, call_json
+from lacuna._zones import Zones, schema_in_zones, zones_of
 
 if TYPE_CHECKING:
     import polars
@@ -39,6 +40,7 @@ class Queries(ABC):
     socket: Path
     time_zone: str
     timeout: Timeout
+    _was_given_zone = False  # If so, `time_zone` holds for all columns, whatever their files say.
     _kept: Kept
 
     def sql(
@@ -92,12 +94,13 @@ class Queries(ABC):
         """A lazy frame of the version that a query would read now. It never moves to another.
 
         Collecting it fetches only the columns, and the row groups, that its plan can use.
+        A time has the zone of its column, unless `connect` was given one.
         """
         from lacuna._polars_scan import scan  # noqa: PLC0415 (only those who call this need Polars)
 
         version = self._resolve([table], at)
         ask = partial(self.sql, at=version, fetch_limit=fetch_limit)
-        return scan(table, self._sql_types(table, version), ask)
+        return scan(table, *self._types_and_zones(table, version), ask)
 
     def dataset(
         self, table: str, *, at: At = None, fetch_limit: int | str | None = None
@@ -107,8 +110,9 @@ class Queries(ABC):
 
         version = self._resolve([table], at)
         ask = partial(self.sql, at=version, fetch_limit=fetch_limit, time_zone=self.time_zone)
-        schema = ask(f"FROM {quoted(table)} LIMIT 0").schema
-        return Dataset(Source(table, version, schema, self._sql_types(table, version), ask))
+        sql_types, zones = self._types_and_zones(table, version)
+        schema = schema_in_zones(ask(f"FROM {quoted(table)} LIMIT 0").schema, zones)
+        return Dataset(Source(table, version, schema, sql_types, zones, ask))
 
     def explain(
         self,
@@ -232,8 +236,11 @@ class Queries(ABC):
                     "no_such_table",
                 )
 
-    def _sql_types(self, table: str, at: At) -> dict[str, str]:
-        return {column["name"]: column["type"] for column in self.schema(table, at=at)["columns"]}
+    def _types_and_zones(self, table: str, at: At) -> tuple[dict[str, str], Zones]:
+        columns = self.schema(table, at=at)["columns"]
+        uses_one_zone = self._was_given_zone or self.time_zone != "UTC"
+        types = {column["name"]: column["type"] for column in columns}
+        return types, {} if uses_one_zone else zones_of(columns)
 
     def _versions(self, at: At) -> list[str]:
         named = _version_names(at)

@@ -152,7 +152,7 @@ class Result:
             for field in self.schema
         )
         body = "".join(
-            "<tr>" + "".join(f"<td>{html.escape(str(cell))}</td>" for cell in row) + "</tr>"
+            "<tr>" + "".join(f"<td>{html.escape(_text_of(cell))}</td>" for cell in row) + "</tr>"
             for row in zip(*self._preview().columns, strict=True)
         )
         return (
@@ -264,3 +264,11 @@ class Result:
                 "this result has been streamed. Run the query again, or call to_arrow() first.",
                 "streamed",
             )
+
+
+def _text_of(cell: pa.Scalar) -> str:
+    try:
+        return str(cell)
+    except (ValueError, OverflowError):
+        # Python's own types lack nanoseconds and far years, and pandas may not be installed.
+        return " ".join(pa.repeat(cell, 1).to_string()[1:-1].split())

@@ -30,6 +30,7 @@ class Snapshot(Queries):
     def __init__(self, versions: Mapping[str, str], host: Queries | None) -> None:
         self.versions = dict(versions)
         self.time_zone = host.time_zone if host else "UTC"
+        self._was_given_zone = host._was_given_zone if host else False
         self.timeout = host.timeout if host else None
         self._inherited = host._fixed() if host else {}
         self._kept = host._kept if host else Kept()

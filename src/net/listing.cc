@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/text.h"
+#include "format/column_zones.h"
 #include "format/request.h"
 #include "format/rollback.h"
 #include "format/tree/appended.h"
@@ -115,6 +116,8 @@ Json SchemaJson(const format::Root& root) {
                        {"since", column.added_at},
                        {"partition", column.partition},
                        {"former_names", former}});
+    for (const auto& [path, zone] : format::ZonesOf(root, column))
+      columns.back()["time_zones"].push_back({{"path", path}, {"zone", zone}});
   }
   return {{"token", root.token().ToString()},
           {"columns", std::move(columns)},

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/publisher/listing_source.h"
 #include "cli/publisher/output.h"
+#include "format/column_zones.h"
 #include "format/instant.h"
 
 namespace lacuna::cli {
@@ -153,6 +154,10 @@ Status RunSchema(const Arguments& arguments) {
     for (const std::string former : column.at("former_names")) {
       remark += std::format("{}was {}", remark.empty() ? "" : ", ", former);
     }
+    for (const Json& place : column.value("time_zones", Json::array())) {
+      remark += std::format("{}in {}", remark.empty() ? "" : ", ",
+                            Printable(place.at("zone").get<std::string>()));
+    }
     rows.push_back({column.at("name"), column.at("type"), column.at("since").dump(), remark});
   }
   LACUNA_TRY(Print(LayOut(rows, "llrl")));
@@ -160,6 +165,7 @@ Status RunSchema(const Arguments& arguments) {
   for (const auto& [key, value] : reply.at("properties").items()) {
     // `lacuna channels`, `live` and `log` show these in words.
     if (key.starts_with("channel") || key == "live" || key.starts_with("sync.")) continue;
+    if (key.starts_with(format::kZonePropertyPrefix)) continue;  // The list above has these.
     Tell(key + ": " + value.get<std::string>());
   }
   return {};

@@ -13,6 +13,7 @@
 #include "format/rollback.h"
 #include "net/append.h"
 #include "publish/head/channel.h"
+#include "publish/head/zones.h"
 
 namespace lacuna::publish {
 namespace {
@@ -130,6 +131,8 @@ Result<std::vector<Outcome>> Attempt(std::span<const JointPart> parts, const std
     if (*draft) {
       LACUNA_TRY(earlier.if_more);
       drafts.emplace_back(i, **std::move(draft));
+      LACUNA_ASSIGN(const bool has_new_zones, RecordZones(parts[i].table, drafts.back().second));
+      if (has_new_zones) may_append = false;  // An origin's draft would lack them.
       continue;
     }
     // The head's own publisher may have died before it was confirmed. Looking it up confirms it.

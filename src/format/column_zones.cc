@@ -1,0 +1,35 @@
+#include "format/column_zones.h"
+
+#include <format>
+#include <nlohmann/json.hpp>
+
+#include "format/token.h"
+
+namespace lacuna::format {
+
+bool MayHaveZone(std::string_view type) {
+  return type.find("TIMESTAMP WITH TIME ZONE") != type.npos ||
+         type.find("TIMESTAMPTZ") != type.npos;
+}
+
+std::string ZoneProperty(const Column& column) {
+  const std::string& first_name =
+      column.stored_names.empty() ? column.name : column.stored_names.front().name;
+  return std::format("{}{}.{}", kZonePropertyPrefix, column.added_at, FoldCase(first_name));
+}
+
+std::string EncodeZones(const ColumnZones& zones) {
+  return nlohmann::json(zones).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+ColumnZones ZonesOf(const Root& root, const Column& column) {
+  const auto text = root.properties.find(ZoneProperty(column));
+  if (text == root.properties.end()) return {};
+  try {
+    return nlohmann::json::parse(text->second).get<ColumnZones>();
+  } catch (const nlohmann::json::exception&) {
+    return {};
+  }
+}
+
+}  // namespace lacuna::format
