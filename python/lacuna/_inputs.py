@@ -13,7 +13,6 @@ from typing import Any
 import pyarrow as pa
 
 from lacuna._errors import BadValue
-from lacuna._labels import Labels
 
 Params = Sequence[Any] | Mapping[str, Any]
 
@@ -23,6 +22,10 @@ _SIGNS_OF_TYPE = (
     "__arrow_array__",
     "__arrow_c_array__",
     "__arrow_c_stream__",
+)
+_UNNAMED_INDEX = (
+    "its pandas index has no name, and may hold either data or row numbers. To store the index, "
+    'name it, as with rename_axis("id"). To leave it out, call reset_index(drop=True)'
 )
 _PANDAS_NULLS = ("NAType", "NaTType")
 _UNITS_OF_OFFSETS = {
@@ -74,17 +77,33 @@ def encode_params(params: Params) -> pa.Buffer:
         return _encode(pa.table({name: one.value for name, one in frozen.items()}))
 
 
-def encode_table(name: str, data: Any, labels: Labels | None = None) -> pa.Buffer:
+def encode_table(name: str, data: Any, index_columns: set[str] | None = None) -> pa.Buffer:
     """Takes an Arrow, pandas or Polars table, a dict of columns, or any Arrow stream.
 
-    A pandas index without a name is a column only if `labels` say so.
+    A pandas index with a name becomes a column. A query's table leaves out one without a name.
+    A writer's rows last, so there such an index is refused, unless it is pandas' default. Only a
+    writer gives `index_columns`: the columns that it has made of Series' indexes so far.
     """
     with _blaming(f"the table {name!r}"):
         _refuse_polars_objects(data)
         if isinstance(data, Mapping):
-            return _encode(_from_columns(data, labels))
-        is_frame = _is_of("pandas", data, "DataFrame")
-        return _encode(_from_pandas(data, labels) if is_frame else pa.table(data))
+            return _encode(_from_columns(data, index_columns))
+        if not _is_of("pandas", data, "DataFrame"):
+            return _encode(pa.table(data))
+        if index_columns is not None and _unnamed_levels(data.index):
+            raise ValueError(_UNNAMED_INDEX)
+        return _encode(_from_pandas(data))
+
+
+def _unnamed_levels(index: Any) -> list[Any]:
+    """The values of each level without a name, which may be ids or mere row numbers."""
+    pandas = sys.modules["pandas"]
+    is_default = isinstance(index, pandas.RangeIndex) and index.equals(
+        pandas.RangeIndex(len(index))
+    )
+    if is_default or index.empty:
+        return []
+    return [index.get_level_values(at) for at, name in enumerate(index.names) if name is None]
 
 
 def _is_of(library: str, value: Any, *kinds: str) -> bool:
@@ -92,7 +111,7 @@ def _is_of(library: str, value: Any, *kinds: str) -> bool:
     return any(isinstance(value, getattr(sys.modules.get(library), kind, ())) for kind in kinds)
 
 
-def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table:
+def _from_columns(columns: Mapping[str, Any], index_columns: set[str] | None) -> pa.Table:
     for name, values in columns.items():
         # Arrow would take a dict's or a frame's keys, a text's letters, and a set in any order.
         is_other = isinstance(values, Mapping | set | frozenset | str | bytes | bytearray)
@@ -109,15 +128,20 @@ def _from_columns(columns: Mapping[str, Any], labels: Labels | None) -> pa.Table
         )
     table = pa.table({name: _column(values) for name, values in columns.items()})
     # Whoever gives an index as a column has chosen what to store of it.
-    if labels and indexes and not any(_is_of("pandas", one, "Index") for one in columns.values()):
-        keys = _from_pandas(sys.modules["pandas"].DataFrame(index=indexes[0]), labels)
-        for name, values in zip(keys.column_names, keys.columns, strict=True):
-            is_given = name.lower() in map(str.lower, table.column_names) or (
-                name not in labels.stored and any(_is_copy(values, one) for one in table.columns)
-            )
-            if not is_given:
-                labels.stored.add(name)
-                table = table.append_column(name, values)
+    gives_index = any(_is_of("pandas", one, "Index") for one in columns.values())
+    if index_columns is None or not indexes or gives_index:
+        return table
+    for level in _unnamed_levels(indexes[0]):
+        if not any(_is_copy(pa.table({"": level})[0], one) for one in table.columns):
+            raise ValueError(_UNNAMED_INDEX)
+    keys = _from_pandas(sys.modules["pandas"].DataFrame(index=indexes[0]))
+    for name, values in zip(keys.column_names, keys.columns, strict=True):
+        is_given = name.lower() in map(str.lower, table.column_names) or (
+            name not in index_columns and any(_is_copy(values, one) for one in table.columns)
+        )
+        if not is_given:
+            index_columns.add(name)
+            table = table.append_column(name, values)
     return table
 
 
@@ -175,13 +199,10 @@ def _parts(kind: pa.DataType) -> Iterator[pa.DataType]:
         yield from _parts(kind.field(index).type)
 
 
-def _from_pandas(frame: Any, labels: Labels | None) -> pa.Table:
+def _from_pandas(frame: Any) -> pa.Table:
     # Left to choose, Arrow would keep any index but evenly spaced integers, whatever its name.
     names = list(frame.index.names)
     index = frame.index.set_names(list(range(len(names))))
-    for level, name in enumerate(names):
-        if labels and name is None:
-            names[level] = labels.name_of(index, level)
     keys = [level for level, name in enumerate(names) if _is_key(frame, name, index, level)]
     if keys:
         others = [level for level in range(len(names)) if level not in keys]

@@ -17,7 +17,6 @@ from typing import IO, Any, Self
 
 from lacuna._errors import BadBatch, BadValue, Cancelled, Error, ShutOut
 from lacuna._inputs import encode_table
-from lacuna._labels import Labels
 
 _BATCH_BYTES_MAX = 1 << 30
 _LAST_WORDS_MAX = 20
@@ -31,11 +30,13 @@ def writer(
     config: str | os.PathLike[str] | None = None,
     *,
     keep_versions: str | timedelta | None = None,
+    take_over: bool = False,
 ) -> "Writer":
     """Opens a channel of a table, and shuts out any other writer of it.
 
     `config` is a publisher's. The first batch creates the table if need be. `keep_versions`,
     such as "10m", sets how long the table keeps a version that is no longer the latest.
+    A table that `lacuna sync` has filled needs `take_over`, and then refuses further syncs.
     """
     options = [f"--channel={channel}"]
     if config is not None:
@@ -44,6 +45,8 @@ def writer(
         keep_versions = f"{keep_versions.total_seconds():f}s"
     if keep_versions is not None:
         options.append(f"--keep-versions={keep_versions}")
+    if take_over:
+        options.append("--take-over")
     program = os.environ.get("LACUNA_BIN", "lacuna")
     return Writer([program, "feed", "--calls", *options, "--", table])
 
@@ -74,7 +77,7 @@ class Writer:
         self._lock = threading.RLock()
         self._ended: Error | None = None
         self._offset: int | None = None
-        self._labels = Labels(look=lambda: self._call({"look": True}))
+        self._index_columns: set[str] = set()
         self._last_words: deque[str] = deque(maxlen=_LAST_WORDS_MAX)
         self._listener = threading.Thread(
             target=self._listen, args=[self._process.stderr], daemon=True
@@ -100,7 +103,7 @@ class Writer:
         """
         try:
             offset = None if offset is None else _as_offset(offset)
-            rows = encode_table("batch", batch, self._labels)
+            rows = encode_table("batch", batch, self._index_columns)
             if rows.size > _BATCH_BYTES_MAX:
                 raise BadValue("a batch has at most 1 GiB; write it in parts")
         except BadValue as error:
@@ -189,8 +192,6 @@ class Writer:
                 raise self._end(self._cause_of_death())
             reply: dict[str, Any] = json.loads(line)
             self._offset = reply.get("offset")
-            self._labels.has_table = "index_columns" in reply
-            self._labels.stored.update(reply.get("index_columns", ()))
             if error := reply.get("error"):
                 raise self._end((ShutOut if error["reason"] == "shut_out" else Error)(**error))
         if bad := reply.get("bad_batch"):

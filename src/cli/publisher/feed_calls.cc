@@ -43,10 +43,6 @@ Report Serve(publish::Writer& writer, const Json& call) {
     return writer.Flush(
         After(std::chrono::milliseconds(std::clamp<int64_t>(wait_ms, 0, kWaitMsMax))));
   }
-  if (call.contains("look")) {
-    writer.LookForTable();
-    return std::nullopt;
-  }
   const std::optional<int64_t> offset = NumberIn(call, "offset");
   if (call.contains("refused")) {
     writer.NoteBad(offset);
@@ -74,11 +70,10 @@ Status Send(PublisherSession& session, const Json& reply) {
 }
 
 Status Reply(PublisherSession& session, const publish::Writer& writer, const Report& report) {
-  const auto [version, offset, is_flushed, index_columns, has_table] = writer.progress();
+  const auto [version, offset, is_flushed] = writer.progress();
   Json reply = {{"token", version ? Json(version->token.ToString()) : Json()},
                 {"offset", OrNull(offset)},
                 {"flushed", is_flushed}};
-  if (has_table) reply["index_columns"] = index_columns;
   if (!report) {
     reply["error"] = Describe(report.error());
   } else if (const std::optional<publish::BadBatch>& bad = *report) {

@@ -102,6 +102,10 @@ void AddFeedCommand(CLI::App& app) {
   command.add_flag("--calls", arguments->calls, "Serve a client library, in place of a stream")
       ->excludes(from)
       ->excludes(prints);
+  // Off, since a writer that names a synced table by mistake would stop its sync. Give it once a
+  // sync has loaded a table's history for good. See journal/writers-and-syncs.md.
+  command.add_flag("--take-over", arguments->options.take_over,
+                   "Write to a table that `lacuna sync` has filled, which then refuses syncs");
   DurationOption(
       command, "--keep-versions",
       [arguments](Duration keep) { arguments->options.keep_versions = keep; },

@@ -12,7 +12,6 @@
 #include "cli/command.h"
 #include "cli/publisher/feed_input.h"
 #include "cli/publisher/foreign_advice.h"
-#include "publish/feed/range_index.h"
 
 namespace lacuna::cli {
 namespace {
@@ -62,18 +61,17 @@ class StreamFeed {
 
  private:
   Status ReadOne() {
-    input_.BeginOpening();
     const auto reader = arrow::ipc::RecordBatchStreamReader::Open(&input_);
     if (!reader.ok()) return Unreadable(reader.status().message());
     input_.EndOpening();
-    for (bool had_rows = false;;) {
+    while (true) {
       const auto next = (*reader)->ReadNext();
+      if (input_.OpensAgain(next.ok() ? next->batch.get() : nullptr))
+        return Unreadable("another stream begins before this one has ended");
       if (!next.ok()) return Unreadable(next.status().message());
       if (!next->batch) return {};
       if (!input_.IsBetweenMessages())
         return Unreadable("no message follows the last batch, so that may have been cut short");
-      if (next->batch->num_rows() > 0 && std::exchange(had_rows, true))
-        LACUNA_TRY(publish::RefuseRangeIndexes(*next->batch->schema()));
       LACUNA_TRY(Write(*next));
     }
   }
@@ -107,10 +105,7 @@ class StreamFeed {
     const bool is_cut = new_rows < rows && given.batch->Validate().ok();
     skipped_rows_ += rows - new_rows;
     auto table = arrow::Table::Make(given.batch->schema(), given.batch->columns(), rows);
-    if (is_cut) {
-      LACUNA_TRY(publish::AddRangeIndexes(table));  // They describe the whole batch.
-      table = table->Slice(rows - new_rows);
-    }
+    if (is_cut) table = table->Slice(rows - new_rows);
     return Hear(writer_.Write({std::move(table), position_, !has_offset}));
   }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/text.h"
+#include "format/column_zones.h"
 #include "format/columns/widening.h"
 #include "format/live.h"
 #include "publish/columns/passed_names.h"
@@ -20,7 +21,8 @@ constexpr Duration kPauseMin = std::chrono::milliseconds(20);
 constexpr Duration kPauseMax = std::chrono::milliseconds(500);
 // Of a step to the origin, each on a newer head, before the writer drafts it itself.
 constexpr int kSendsMax = 4;
-constexpr int kIndexLevelsMax = 8;
+// Every table that `lacuna sync` has filled has this property: see sync/record.h.
+constexpr const char* kSyncProperty = "sync.columns";
 
 bool MayPass(const Error& error) {
   constexpr std::array kCodes = {Code::kUnavailable, Code::kOverloaded, Code::kMissing,
@@ -53,6 +55,18 @@ bool FitsAnyValues(const format::Root& root, const StagedFile& file) {
   });
 }
 
+// Only the writer's own draft records a column's zone: see head/zones.h.
+bool BringsZone(const format::Root& head, const ChannelStep& step) {
+  return std::ranges::any_of(step.files, [&](const StagedFile& file) {
+    return std::ranges::any_of(file.schema->columns, [&](const auto& given) {
+      if (!format::MayHaveZone(given.type)) return false;
+      const format::Column* const column = ColumnTaking(head.columns, given.name);
+      return column != nullptr && !column->partition &&
+             !head.properties.contains(format::ZoneProperty(*column));
+    });
+  });
+}
+
 std::set<std::string> PathsOf(std::span<const StagedFile> files) {
   std::set<std::string> paths;
   for (const StagedFile& file : files) {
@@ -66,10 +80,11 @@ std::set<std::string> PathsOf(std::span<const StagedFile> files) {
 }  // namespace
 
 Feeder::Feeder(Table& table, std::string channel, std::optional<Duration> keep_versions,
-               Workspace workspace)
+               bool take_over, Workspace workspace)
     : table_(table),
       channel_(std::move(channel)),
       keep_versions_(keep_versions),
+      take_over_(take_over),
       workspace_(std::move(workspace)),
       quiet_(workspace_) {
   quiet_.note = [](const std::string&) {};
@@ -81,13 +96,14 @@ Status Feeder::ReadHead() {
   return {};
 }
 
-std::vector<std::string> Feeder::IndexColumns() const {
-  std::vector<std::string> names;
-  for (int level = 0; head_ && level < kIndexLevelsMax; ++level) {
-    std::string name = std::format("__index_level_{}__", level);
-    if (ColumnTaking(head_->root.columns, name) != nullptr) names.push_back(std::move(name));
-  }
-  return names;
+Status Feeder::RefuseSyncedTable(const format::Root& head) const {
+  if (take_over_ || !head.properties.contains(kSyncProperty) || !ChannelsOf(head).empty())
+    return {};
+  return Fail(Code::kInvalid, Reason::kOtherSource,
+              "'{}' is filled by `lacuna sync`, which a writer's rows would stop. Write to another "
+              "table. Or, to end the syncing and go on with writers, give --take-over to `lacuna "
+              "feed`, or take_over=True to lacuna.writer()",
+              table_.name());
 }
 
 ChannelStep Feeder::Taking(const format::Root& head) const {
@@ -109,12 +125,14 @@ Status Feeder::Open() {
   }
   LACUNA_TRY(ReadHead());
   if (!head_) return {};
+  LACUNA_TRY(RefuseSyncedTable(head_->root));
   ChannelStep step = Taking(head_->root);
   LACUNA_ASSIGN(std::optional<net::Version> version, Send(step, *head_));
   if (!version) {
     // A writer that is still at work moves the channel faster than a step can name it.
     const auto drafter = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
       if (!head) return Dropped(table_);
+      LACUNA_TRY(RefuseSyncedTable(head->root));
       step = Taking(head->root);
       Problems problems;
       return DraftSteps(table_, head, {&step, 1}, workspace_, problems);
@@ -209,7 +227,8 @@ Result<net::Version> Feeder::Land(const ChannelStep& step, const SortOrder& orde
 
 Result<std::optional<net::Version>> Feeder::Send(const ChannelStep& step, const Snapshot& head) {
   std::string change = AsSharedAppend(step, head.root);
-  if (change.empty()) return std::nullopt;
+  if (change.empty() || BringsZone(head.root, step) || !RefuseSyncedTable(head.root).ok())
+    return std::nullopt;
   const bool has_later = version_ && version_->token.number > head.root.number;
   Result<net::AppendReply> reply =
       table_.tier().Append({has_later ? version_->token : head.version.token, step.to.stamp, "",
@@ -224,6 +243,7 @@ Result<std::optional<Draft>> Feeder::DraftOn(const std::optional<Snapshot>& head
                                              Problems& problems) {
   LACUNA_ASSIGN(const bool has_step, HasStep(head ? head->root : format::Root(), step));
   if (has_step) return std::nullopt;
+  if (head) LACUNA_TRY(RefuseSyncedTable(head->root));
   Result<std::optional<Draft>> draft = DraftSteps(table_, head, {&step, 1}, workspace, problems);
   if (problems.empty()) problems.Check("the batch", draft.status());
   return draft;

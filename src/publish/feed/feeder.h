@@ -27,8 +27,9 @@ class Feeder {
     bool fits_any_values = false;
   };
 
-  // `table` must outlive it. Its first commit sets `keep_versions`.
-  Feeder(Table& table, std::string channel, std::optional<Duration> keep_versions,
+  // `table` must outlive it. Its first commit sets `keep_versions`. A writer's rows stop the sync
+  // of a table, so the first channel of a synced table is refused without `take_over`.
+  Feeder(Table& table, std::string channel, std::optional<Duration> keep_versions, bool take_over,
          Workspace workspace);
 
   // Takes the channel from any other writer. That is a commit, unless there is no table yet.
@@ -41,12 +42,10 @@ class Feeder {
   Channel::Counts counts() const { return state_.counts; }
   // One that has all that this has committed.
   const std::optional<net::Version>& version() const { return version_; }
-  // The table's columns that have the names of pandas' unnamed indexes, as last seen.
-  std::vector<std::string> IndexColumns() const;
-  bool has_seen_table() const { return head_.has_value(); }
-  Status ReadHead();
 
  private:
+  Status ReadHead();
+  Status RefuseSyncedTable(const format::Root& head) const;
   ChannelStep Taking(const format::Root& head) const;
   void NoteLanded(const ChannelStep& step, const net::Version& version);
   Status Attempt(std::span<const RowBatch> batches, ChannelStep& step, Problems& problems);
@@ -59,6 +58,7 @@ class Feeder {
   Table& table_;
   const std::string channel_;
   std::optional<Duration> keep_versions_;
+  const bool take_over_;
   const Workspace workspace_;
   Workspace quiet_;  // It tells the user nothing.
   // It serves for as long as the table keeps its columns and settings, which the origin checks.

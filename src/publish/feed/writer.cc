@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "publish/feed/range_index.h"
+#include "publish/feed/pandas_index.h"
 
 namespace lacuna::publish {
 namespace {
@@ -34,7 +34,7 @@ Status CheckRows(const arrow::Table& rows) {
 
 Writer::Writer(Table& table, WriterOptions options, const Workspace& workspace)
     : options_(std::move(options)),
-      feeder_(table, options_.channel, options_.keep_versions, workspace) {}
+      feeder_(table, options_.channel, options_.keep_versions, options_.take_over, workspace) {}
 
 Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options,
                                              const Workspace& workspace) {
@@ -58,10 +58,7 @@ Result<std::unique_ptr<Writer>> Writer::Open(Table& table, WriterOptions options
 }
 
 void Writer::NoteFeeder() {
-  committed_ = {.version = feeder_.version(),
-                .offset = feeder_.offset(),
-                .index_columns = feeder_.IndexColumns(),
-                .has_table = feeder_.has_seen_table()};
+  committed_ = {.version = feeder_.version(), .offset = feeder_.offset()};
 }
 
 std::optional<int64_t> Writer::LastOffset() const {
@@ -119,7 +116,7 @@ Writer::Report Writer::TakeReport() {
 
 Writer::Report Writer::Write(RowBatch batch) {
   Status sound = CheckRows(*batch.rows);
-  if (sound) sound = AddRangeIndexes(batch.rows);
+  if (sound && batch.rows->num_rows() > 0) sound = RefuseIndexInMetadata(*batch.rows->schema());
   const uint64_t bytes = BytesOf(*batch.rows);
   std::string schema = batch.rows->schema()->ToString(/*show_metadata=*/false);
   MutexLock lock(mutex_);
@@ -155,12 +152,6 @@ Writer::Report Writer::Flush(Deadline deadline) {
   if (health_ && !unreported_ && !waiting_.empty())
     health_ = CheckPassesNoGap(waiting_.front().batch.offset);
   return TakeReport();
-}
-
-void Writer::LookForTable() {
-  const MutexLock lock(mutex_);
-  // With nothing waiting, the writer's thread leaves the feeder alone.
-  if (waiting_.empty() && feeder_.ReadHead()) NoteFeeder();
 }
 
 Writer::Progress Writer::progress() const {

@@ -23,6 +23,7 @@ namespace lacuna::publish {
 struct WriterOptions {
   std::string channel;
   std::optional<Duration> keep_versions;  // See format::Live. The first commit sets it.
+  bool take_over = false;                 // See Feeder.
   Duration room_wait{};  // For which opening the channel waits for origins that are full.
   // Of the batches that are not committed yet. A larger batch waits until it is the only one.
   uint64_t waiting_bytes_max = uint64_t{64} << 20;
@@ -51,8 +52,6 @@ class Writer {
     std::optional<net::Version> version;  // Empty until it has opened or fed the table.
     std::optional<int64_t> offset;
     bool is_flushed = false;
-    std::vector<std::string> index_columns;  // See Feeder.
-    bool has_table = false;
   };
 
   // Shuts out any other writer of the channel. See Feeder for what `table` must be.
@@ -66,8 +65,6 @@ class Writer {
   void NoteBad(std::optional<int64_t> offset);
   // Waits until all is committed, a batch is bad, or the deadline has come.
   Report Flush(Deadline deadline = Deadline::max());
-  // Learns of a table that another has made since, if the origins answer.
-  void LookForTable();
   // What is committed.
   Progress progress() const;
   // By the offset that the channel had when it was opened.

@@ -107,9 +107,3 @@ def test_a_program_fails_if_its_open_writer_cannot_flush(shared_cluster, table, 
     line = [sys.executable, "-c", program, table, shared_cluster.publisher_config]
     done = subprocess.run(line, cwd=ROOT / "python", capture_output=True, text=True)
     assert (done.returncode, done.stdout) == (1, "unflushed\n") and "ShutOut" in done.stderr
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these bytes are a valid stream")
-def test_text_that_fills_up_a_cut_batch_is_not_committed(shared_cluster, table):
-    feed(shared_cluster, table, stream([1], [2, 3, 4])[:-24] + b"recorder failed\n")
-    assert in_order(shared_cluster, table) == [1]

@@ -27,95 +27,89 @@ def stream_of(*frames):
     return sink.getvalue().to_pybytes()
 
 
-@pytest.mark.parametrize(
-    "index",
-    [
-        pd.date_range("2027-01-05", periods=2, tz="UTC"),
-        pd.Index(["AAPL", "MSFT"]),
-        pd.Index([0.5, 1.5]),
-        pd.Index([1.5, 2.5]),
-        pd.Index([7, 9], "int32"),
-        pd.Index([7, 9], "uint64"),
-        pd.MultiIndex.from_tuples([(7, "x"), (9, "y")]),
-        pd.Index([1_800_000_000_000, 1_800_000_000_001]),
-        pd.MultiIndex.from_tuples([("A", "x"), ("B", "y")], names=["symbol", None]),
-        pd.RangeIndex(15, 21, 3, name="seq"),
-    ],
-)
-def test_every_way_in_keeps_an_index(shared_cluster, table, tmp_path, index):
-    frame = FRAME.set_axis(index)
+INDEXES = [
+    pd.date_range("2027-01-05", periods=2, tz="UTC"),
+    pd.Index(["AAPL", "MSFT"]),
+    pd.Index([0.5, 1.5]),
+    pd.Index([0, 1]),
+    pd.Index([7, 9]),
+    pd.Index([7, 9], "int32"),
+    pd.Index([7, 9], "uint64"),
+    pd.MultiIndex.from_tuples([(7, "x"), (9, "y")]),
+    pd.Index([1_800_000_000_000, 1_800_000_000_001]),
+    pd.MultiIndex.from_tuples([("A", "x"), ("B", "y")], names=["symbol", None]),
+    pd.RangeIndex(15, 21, 3),
+]
+
+
+def named(frame):
+    return frame.rename_axis([name or f"key{at}" for at, name in enumerate(frame.index.names)])
+
+
+@pytest.mark.parametrize("index", INDEXES)
+def test_every_way_in_keeps_an_index_with_a_name(shared_cluster, table, tmp_path, index):
+    frame = named(FRAME.set_axis(index))
     frame.to_parquet(tmp_path / "a.parquet")
     shared_cluster.publish(table, tmp_path / "a.parquet")
     published = shared_cluster.host.arrow(f"FROM {table}").to_pylist()
     assert len(published[0]) == 2 + index.nlevels
-    assert feed(shared_cluster, table, stream_of(frame))[0] == 0
+    converted = pa.Table.from_pandas(frame, preserve_index=True)
+    assert feed(shared_cluster, table, stream_of(converted))[0] == 0
     with open_writer(shared_cluster, table) as writer:
         writer.write(frame)
-        writer.write(pa.table(frame))
+        writer.write(converted)
     assert shared_cluster.host.arrow(f"FROM {table}").to_pylist() == published * 4
 
 
-def test_row_numbers_are_left_out(shared_cluster, table, caplog):
-    with open_writer(shared_cluster, table) as writer:
-        writer.write(FRAME)
-        assert "row numbers" not in caplog.text
-        writer.write(FRAME.iloc[[1, 0, 1]])
-        writer.write(dict(FRAME[1:]))
-    assert shared_cluster.host.arrow(f"FROM {table}").shape == (6, 2)
-    assert caplog.text.count("row numbers") == 1
-
-
 @pytest.mark.parametrize("form", [pd.DataFrame, dict])
-@pytest.mark.parametrize("ids", [[7, 9], [0, 1], [1, 0], range(1001, 1003)])
-def test_a_new_table_keeps_an_unnamed_index_of_small_ids(shared_cluster, table, form, ids):
-    for some in (ids, [3, 4]):
-        with open_writer(shared_cluster, table) as writer:
-            writer.write(form(FRAME.set_axis(some)))
-            writer.write(form(FRAME.set_axis([5, 2])))
-    assert in_order(shared_cluster, table, "__index_level_0__") == [*ids, 5, 2, 3, 4, 5, 2]
-
-
-@pytest.mark.parametrize("ids", [None, [7, 9]])
-def test_a_writer_that_was_opened_before_its_table_goes_by_that_tables_columns(
-    shared_cluster, table, ids
-):
-    with open_writer(shared_cluster, table, "second") as second:
-        with open_writer(shared_cluster, table, "first") as first:
-            first.write(FRAME.set_axis(ids) if ids else FRAME)
-        second.write(FRAME[1:])
-    rows = shared_cluster.host.rows(f"FROM {table}")
-    assert [row[2:] for row in rows] == ([[7], [9], [1]] if ids else [[]] * 3)
-
-
-def test_a_table_that_an_empty_frame_creates_has_room_for_its_ids(shared_cluster, table):
-    frame = FRAME.set_axis([7, 9])
+@pytest.mark.parametrize("index", INDEXES)
+def test_an_index_without_a_name_is_refused(shared_cluster, table, index, form):
+    frame = FRAME.set_axis(index)
     with open_writer(shared_cluster, table) as writer:
-        writer.write(frame[:0])
-        writer.write(frame)
-    assert in_order(shared_cluster, table, "__index_level_0__") == [7, 9]
+        for offset, mended in enumerate([frame.reset_index(drop=True), named(frame)]):
+            with pytest.raises(lacuna.BadBatch, match=r"rename_axis.*reset_index\(drop=True\)"):
+                writer.write(form(frame), offset)
+            writer.write(form(mended), offset)
+    keys = named(frame).index.to_frame(index=False).to_dict("list")
+    stored = shared_cluster.host.arrow(f"FROM {table}").drop_columns(list(FRAME)).to_pydict()
+    assert stored == {name: [None, None, *values] for name, values in keys.items()}
 
 
-def test_row_numbers_stay_out_once_their_column_is_dropped(shared_cluster, table):
+def test_an_index_that_holds_nothing_is_left_out(shared_cluster, table):
+    prices = FRAME["price"].set_axis([7, 9])
     with open_writer(shared_cluster, table) as writer:
-        writer.write(FRAME[1:])
-    shared_cluster.publish(table, "--drop-column=__index_level_0__")
-    with open_writer(shared_cluster, table) as writer:
-        writer.write(FRAME[1:])
-    assert shared_cluster.host.rows(f"FROM {table}") == [[200, 2.5]] * 2
-
-
-@pytest.mark.parametrize("exists", [False, True])
-def test_small_ids_are_kept_once_the_table_has_their_column(shared_cluster, table, exists):
-    with open_writer(shared_cluster, table) as writer:
-        if exists:
-            writer.write(FRAME[:0])
-        for ids in ([5, 2**40], [7, 9]):
-            writer.write(FRAME.set_axis(ids))
-    shared_cluster.publish(table, "--rename-column=__index_level_0__=id")
-    with open_writer(shared_cluster, table) as writer:
-        writer.write(FRAME.set_axis([0, 1]))
+        writer.write(FRAME.iloc[[]])
         writer.write(FRAME)
-    assert in_order(shared_cluster, table, "id") == [5, 2**40, 7, 9, 0, 1, None, None]
+        writer.write(pa.table(FRAME).sort_by([("size", "descending")]))
+        writer.write({"size": [7, 9], "price": prices})
+        writer.write({"size": prices.index, "price": prices})
+    assert shared_cluster.host.arrow(f"FROM {table}").column_names == list(FRAME)
+    assert in_order(shared_cluster, table, "size") == [100, 200, 200, 100, 7, 9, 7, 9]
+
+
+def test_a_column_that_an_unnamed_index_once_made_is_filled_by_its_name(
+    shared_cluster, table, tmp_path
+):
+    FRAME.set_axis(["a", "b"]).to_parquet(tmp_path / "a.parquet")
+    shared_cluster.publish(table, tmp_path / "a.parquet")
+    with open_writer(shared_cluster, table) as writer:
+        writer.write(FRAME.set_axis(["c", "d"]).rename_axis("__index_level_0__"))
+    assert in_order(shared_cluster, table, "__index_level_0__") == list("abcd")
+
+
+@pytest.mark.parametrize("name", ["id", None])
+def test_an_index_that_arrow_has_only_in_its_metadata_is_refused(shared_cluster, table, name):
+    frame = pd.DataFrame({"x": [3, 1, 2]}, pd.RangeIndex(7, 10, name=name))
+    mispaired = pa.Table.from_pandas(frame).sort_by("x")
+    code, tokens, errors = feed(shared_cluster, table, stream_of(mispaired))
+    assert (code, tokens) == (1, []) and "preserve_index=True" in errors
+    with open_writer(shared_cluster, table) as writer:
+        with pytest.raises(lacuna.BadBatch, match="preserve_index=True"):
+            writer.write(mispaired)
+        for keeps in (True, False):
+            writer.write(pa.Table.from_pandas(frame, preserve_index=keeps).sort_by("x"))
+    rows = shared_cluster.host.rows(f"FROM {table}")
+    assert rows == [[1, 8], [2, 9], [3, 7], [1, None], [2, None], [3, None]]
 
 
 def test_series_bring_their_index_unless_it_is_given(shared_cluster, table):
@@ -171,7 +165,8 @@ def test_a_channel_that_keeps_its_columns_may_add_one_beside_anothers(shared_clu
 def test_a_replay_may_start_inside_a_frame_with_an_index(shared_cluster, table):
     frame = FRAME.set_axis(pd.RangeIndex(7, 9, name="seq"))
     for some in (frame[:1], frame):
-        assert feed(shared_cluster, table, stream_of(some), "--from-offset=0")[0] == 0
+        converted = pa.Table.from_pandas(some, preserve_index=True)
+        assert feed(shared_cluster, table, stream_of(converted), "--from-offset=0")[0] == 0
     assert in_order(shared_cluster, table, "seq") == [7, 8]
 
 
