@@ -109,6 +109,17 @@ bool Difference::DiffersOnlyInLoss(const publish::InputFile& wanted, const Losse
          known->second.note == NoteOn(wanted.stamp, known->second.id);
 }
 
+void Difference::RenewNotesWithoutTimes(std::span<const publish::InputFile> wanted) {
+  for (const publish::InputFile& input : wanted) {
+    const auto known = files_.find(input.name);
+    if (known == files_.end() || input.stamp.modified_nanos == 0) continue;
+    File& file = known->second;
+    if (file.note != NoteOn({input.stamp.inode, input.stamp.size}, file.id)) continue;
+    file.note = NoteOn(input.stamp, file.id);
+    renewed_.push_back(input.name);
+  }
+}
+
 std::vector<publish::InputFile> Difference::Compare(std::vector<publish::InputFile> wanted,
                                                     Losses losses, bool trust_notes,
                                                     const std::set<std::string>& outdated) {
@@ -215,6 +226,7 @@ Status Difference::CheckNoneIsHeldTwice(const publish::Change& change) const {
 Result<bool> Difference::Complete(publish::Table& table, publish::Change& change,
                                   const KeepTest& may_keep) {
   LACUNA_TRY(CheckNoneIsHeldTwice(change));
+  for (const std::string& name : renewed_) WriteNote(name, files_.at(name).note, "", change);
   for (const std::string& name : losses_.marked_anew)
     WriteNote(name, files_.at(name).note, losses_.Of(name), change);
   std::unordered_map<std::string, uint64_t> source_rows;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <unordered_map>
 #include <utility>
@@ -31,6 +32,12 @@ class Difference {
   bool Has(const std::string& name) const { return files_.contains(name); }
   // Whether the table has a copy of just that file, but with other rows lost.
   bool DiffersOnlyInLoss(const publish::InputFile& wanted, const Losses& losses) const;
+
+  // Up to release 0.5.0, the note on an object with an ETag left its time out. Call this before
+  // Compare to take such objects as unchanged without reading them. Complete then notes their
+  // times.
+  void RenewNotesWithoutTimes(std::span<const publish::InputFile> wanted);
+  bool has_renewed_notes() const { return !renewed_.empty(); }
 
   // Call once. `wanted` are all the source's files, each with a stamp that differs if its bytes
   // may. Returns those that must be read. A file that was merged with one that leaves is among
@@ -90,6 +97,7 @@ class Difference {
   format::Tree tree_;
   Losses losses_;
   size_t among_sources_ = 0;
+  std::vector<std::string> renewed_;
   std::unordered_map<std::string, File> files_;
   // The parts of merged files that the source itself has come to hold.
   std::unordered_map<std::string, File> former_parts_;

@@ -90,8 +90,8 @@ publish::InputFile InputOf(Store& store, const Object& object, std::string_view 
     if (!taken) fetched.file.reset();
     return fetched;
   };
-  publish::FileStamp stamp{FastHash(object.tag), object.size};
-  if (object.tag.empty()) stamp.modified_nanos = object.modified_ms * 1'000'000;
+  // Some gateways keep an object's ETag when its bytes change, so the time counts too.
+  const publish::FileStamp stamp{FastHash(object.tag), object.size, object.modified_ms * 1'000'000};
   return {object.url, object.url, FileNameOfKey(name), stamp, fetch};
 }
 

@@ -2,140 +2,198 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
-#include "base/name_order.h"
 #include "format/tree/page_search.h"
 #include "publish/rows/parts.h"
-#include "sync/rewrites.h"
 
 namespace lacuna::sync {
 namespace {
 
-using Names = std::set<std::string>;
+// Places are ordered as the table's rows will be.
+struct Place {
+  enum class Region : uint8_t { kOfLeavingFile, kLast, kGrowing };
 
-// For each file, the name under which the table may have its rows.
-std::vector<std::string> FormerNames(const Difference& difference, bool is_lake,
-                                     const publish::Change& change) {
-  std::map<std::string, std::string, std::less<>> leaving;  // by stem
-  if (is_lake) {
-    for (const auto& [name, id] : difference.Unwanted()) leaving.emplace(StemOf(name), name);
-  }
-  std::vector<std::string> names;
-  for (const publish::StagedFile& file : change.files) {
-    const auto old = leaving.find(StemOf(file.entry.name));
-    names.push_back(old == leaving.end() ? file.entry.name : old->second);
-  }
-  return names;
-}
+  Region region = Region::kLast;
+  // For kOfLeavingFile, that file's position and the number of the part within it. Each rewrite
+  // adds a number, so the outputs of the file at {7, 0} are at {7, 0, 0}, {7, 0, 1} and so on.
+  std::vector<uint64_t> path;
+  std::string holder;  // for kOfLeavingFile: the table's file, which may be a merged one
 
-// A file of the table, and the places in it of those that were merged into it.
-struct Holder {
-  uint64_t position = 0;
-  std::map<std::string, size_t> parts;
+  auto operator<=>(const Place&) const = default;
+
+  Place Within(uint64_t number) const {
+    Place inner = *this;
+    inner.path.push_back(number);
+    return inner;
+  }
 };
 
-Result<std::map<std::string, Holder>> FindHolders(
-    publish::Table& table, const format::Tree& tree,
-    std::span<const std::optional<format::NamedFile>> files) {
-  std::map<std::string, Holder> holders;
-  std::vector<std::string> names;
-  std::vector<format::FileEntry> merged;
-  for (const std::optional<format::NamedFile>& file : files) {
-    if (!file || !holders.try_emplace(file->entry.name).second) continue;
-    names.push_back(file->entry.name);
-    if (file->absorbed) merged.push_back(file->entry);
-  }
-  format::PageSearch search(table);
-  LACUNA_ASSIGN(const auto records, search.Find<format::Page::Name>(tree.names, names));
-  for (const format::Page::Name* record : records) {
-    LACUNA_CHECK(record != nullptr);
-    holders[record->name].position = record->position;
-  }
-  for (const format::FileEntry& entry : merged) {
-    LACUNA_ASSIGN(const auto footers, table.Footers({&entry, 1}));
-    std::map<std::string, size_t>& places = holders[entry.name].parts;
-    for (const publish::Part& part : publish::PartsOf(*footers.front()))
-      places.emplace(part.name, places.size());
-  }
-  return holders;
+// A file whose rows had a place: in the table, or in the source between two syncs.
+struct Placed {
+  Place place;
+  std::optional<std::string> partition;  // as in SourceCommit::File
+};
+using Places = std::map<std::string, Placed, std::less<>>;
+
+std::string TextOf(std::span<const format::PartitionValue> partition) {
+  std::string text;
+  for (const format::PartitionValue& value : partition)
+    text += value.text ? std::format("{}:{}", value.text->size(), *value.text) : "-";
+  return text;
 }
+
+class Placing {
+ public:
+  Placing(const Difference& difference, const PlaceHints& hints, publish::Change& change)
+      : difference_(difference), hints_(hints), change_(change) {}
+
+  // Learns where the files stand that are no longer in the source, or that are copied again.
+  Status FindLeaving(publish::Table& table, const format::Tree& tree) {
+    std::vector<std::string> names;
+    for (const auto& [name, id] : difference_.Unwanted()) names.push_back(name);
+    for (const publish::StagedFile& file : change_.files) {
+      if (difference_.Has(file.entry.name)) names.push_back(file.entry.name);
+    }
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, names));
+    std::map<std::string, std::vector<size_t>> by_holder;
+    for (size_t i = 0; i < names.size(); ++i) {
+      if (const auto& named = found[i]) by_holder[named->entry.name].push_back(i);
+    }
+    const auto keys = std::views::keys(by_holder);
+    const std::vector<std::string> holders(keys.begin(), keys.end());
+    format::PageSearch search(table);
+    LACUNA_ASSIGN(const auto records, search.Find<format::Page::Name>(tree.names, holders));
+    const std::map<std::string, std::string> partitions = PartitionsByValues();
+    for (const format::Page::Name* record : records) {
+      LACUNA_CHECK(record != nullptr);
+      const std::vector<size_t>& members = by_holder.at(record->name);
+      const format::NamedFile holder = found[members.front()].value_or(format::NamedFile());
+      std::map<std::string, uint64_t> parts;
+      if (holder.absorbed) {
+        LACUNA_ASSIGN(const auto footers, table.Footers({&holder.entry, 1}));
+        for (const publish::Part& part : publish::PartsOf(*footers.front()))
+          parts.emplace(part.name, parts.size());
+      }
+      const auto partition = partitions.find(TextOf(holder.entry.partition));
+      for (const size_t i : members) {
+        const Place place{
+            Place::Region::kOfLeavingFile, {record->position, parts[names[i]]}, record->name};
+        Placed& placed = leaving_[std::string(KeyOf(names[i]))] = {place};
+        if (partition != partitions.end()) placed.partition = partition->second;
+      }
+    }
+    for (const auto& [name, id] : difference_.All()) {
+      const auto left = leaving_.find(name);
+      if (hints_.is_lake || left == leaving_.end() || difference_.IdOfEqual(name) != nullptr)
+        continue;
+      Place& first = by_bytes_.try_emplace(id, left->second.place).first->second;
+      first = std::min(first, left->second.place);
+    }
+    return {};
+  }
+
+  void Arrange() {
+    Places made = leaving_;
+    for (const SourceCommit& commit : hints_.commits) Replay(commit, made);
+    std::multimap<Place, publish::StagedFile> in_order;
+    for (publish::StagedFile& file : std::exchange(change_.files, {})) {
+      Place place = PlaceOf(file, made);
+      in_order.emplace(std::move(place), std::move(file));
+    }
+    for (auto& [place, file] : in_order) {
+      if (place.region == Place::Region::kOfLeavingFile) {
+        change_.predecessors[file.entry.name] = place.holder;
+      } else {
+        file.intent.appends = true;
+      }
+      change_.files.push_back(std::move(file));
+    }
+  }
+
+ private:
+  // Up to release 0.3.0, a lake's file got another name in the table when it lost rows.
+  std::string_view KeyOf(std::string_view name) const {
+    return hints_.is_lake ? StemOf(name) : name;
+  }
+
+  // Delta need not state the partition of a file that it removes. The table has that file's
+  // partition values, and an arriving file with the same ones shows how the source spells them.
+  std::map<std::string, std::string> PartitionsByValues() const {
+    std::map<std::string_view, std::string_view> by_name;
+    for (const SourceCommit& commit : hints_.commits) {
+      for (const SourceCommit::File& file : commit.added) {
+        if (file.partition) by_name[file.name] = *file.partition;
+      }
+    }
+    std::map<std::string, std::string> by_values;
+    for (const publish::StagedFile& file : change_.files) {
+      if (const auto stated = by_name.find(file.entry.name); stated != by_name.end())
+        by_values.emplace(TextOf(file.entry.partition), stated->second);
+    }
+    return by_values;
+  }
+
+  // Gives the commit's outputs the places that a sync straight after it would have given them.
+  void Replay(const SourceCommit& commit, Places& places) {
+    std::map<std::optional<std::string>, Place> first_removed;  // by partition
+    for (const SourceCommit::File& file : commit.removed) {
+      const auto old = places.find(KeyOf(file.name));
+      if (file.stays || old == places.end()) continue;
+      const auto& [place, partition] = old->second;
+      Place& first = first_removed.try_emplace(file.partition ? file.partition : partition, place)
+                         .first->second;
+      first = std::min(first, place);
+    }
+    for (const SourceCommit::File& file : commit.added) {
+      const auto is_it = [&](const SourceCommit::File& old) { return old.name == file.name; };
+      const std::string key(KeyOf(file.name));
+      if (places.contains(key) && std::ranges::any_of(commit.removed, is_it)) continue;
+      // The table keeps this file where it is, so nothing can take its place.
+      if (difference_.Has(file.name) && !leaving_.contains(key)) continue;
+      Place around;
+      if (const auto own = first_removed.find(file.partition); own != first_removed.end()) {
+        around = own->second;
+      } else if (commit.kind == SourceCommit::Kind::kRewrite && !first_removed.empty()) {
+        // It has only old rows, which the source has partitioned anew.
+        around = std::ranges::min(std::views::values(first_removed));
+      }
+      places[key] = {around.Within(turns_++), file.partition};
+    }
+  }
+
+  Place PlaceOf(const publish::StagedFile& file, const Places& made) {
+    const std::string& name = file.entry.name;
+    if (hints_.growing.contains(name) && difference_.IdOfEqual(name) == nullptr)
+      return Place{Place::Region::kGrowing}.Within(turns_++);
+    // If a file was renamed and its name is used again, the older rows come first.
+    if (const auto own = leaving_.find(KeyOf(name)); own != leaving_.end())
+      return own->second.place.Within(turns_++);
+    if (const auto renamed = by_bytes_.find(file.published_id()); renamed != by_bytes_.end())
+      return renamed->second;
+    if (const auto replayed = made.find(KeyOf(name)); replayed != made.end())
+      return replayed->second.place;
+    return Place().Within(turns_++);
+  }
+
+  const Difference& difference_;
+  const PlaceHints& hints_;
+  publish::Change& change_;
+  Places leaving_;                    // by KeyOf()
+  std::map<Digest, Place> by_bytes_;  // of a folder's files that have changed or gone
+  uint64_t turns_ = 0;
+};
 
 }  // namespace
 
-Status KeepPlaces(publish::Table& table, const format::Tree& tree, const Difference& difference,
-                  bool is_lake, publish::Change& change) {
-  const std::vector<std::string> names = FormerNames(difference, is_lake, change);
-  LACUNA_ASSIGN(const auto found, format::FindFiles(tree, table, names));
-  LACUNA_ASSIGN(auto holders, FindHolders(table, tree, found));
-  // A folder's new files keep their turn among the others, since its names are in order.
-  std::vector<size_t> turns;
-  std::multimap<std::pair<uint64_t, size_t>, publish::StagedFile> again;
-  for (size_t i = 0; i < names.size(); ++i) {
-    const std::optional<format::NamedFile>& former = found[i];
-    if (!former) continue;
-    change.predecessors[change.files[i].entry.name] = former->entry.name;
-    Holder& holder = holders[former->entry.name];
-    turns.push_back(i);
-    again.emplace(std::pair(holder.position, holder.parts[names[i]]), std::move(change.files[i]));
-  }
-  auto turn = turns.begin();
-  for (auto& [place, file] : again) change.files[*turn++] = std::move(file);
-  // A lake's names are drawn at random.
-  if (is_lake) {
-    std::ranges::stable_partition(change.files, [&](const publish::StagedFile& file) {
-      return change.predecessors.contains(file.entry.name);
-    });
-  }
+Status PlaceFiles(publish::Table& table, const format::Tree& tree, const Difference& difference,
+                  const PlaceHints& hints, publish::Change& change) {
+  if (change.files.empty()) return {};
+  Placing placing(difference, hints, change);
+  if (hints.keeps_places) LACUNA_TRY(placing.FindLeaving(table, tree));
+  placing.Arrange();
   return {};
-}
-
-void TraceByCommits(std::span<const SourceCommit> commits, const Difference& difference,
-                    publish::Change& change) {
-  const auto forebears = TraceForebears(commits, difference.Unwanted());
-  std::map<const Names*, std::shared_ptr<Names>> all_holders;
-  for (publish::StagedFile& file : change.files) {
-    if (change.predecessors.contains(file.entry.name)) continue;
-    const auto found = forebears.find(file.entry.name);
-    if (found == forebears.end()) {
-      file.intent.appends = true;
-      continue;
-    }
-    std::shared_ptr<Names>& holders = all_holders[found->second.get()];
-    if (!holders) {
-      holders = std::make_shared<Names>();
-      for (const std::string& name : *found->second) holders->insert(difference.HolderOf(name));
-    }
-    change.forebears[file.entry.name] = holders;
-  }
-}
-
-void TraceByNames(const Difference& difference, AfterPoint reading, publish::Change& change) {
-  std::vector<std::string> names;
-  std::map<Digest, std::shared_ptr<Names>> by_bytes;
-  for (const auto& [name, id] : difference.All()) {
-    names.push_back(name);
-    if (difference.IdOfEqual(name) != nullptr) continue;
-    by_bytes.try_emplace(id, std::make_shared<Names>())
-        .first->second->insert(difference.HolderOf(name));
-  }
-  for (const publish::StagedFile& file : change.files) {
-    if (difference.Has(file.entry.name)) continue;
-    names.push_back(file.entry.name);
-    if (const auto moved = by_bytes.find(file.published_id()); moved != by_bytes.end())
-      change.forebears[file.entry.name] = moved->second;
-  }
-  SortByName(names, {}, reading);
-  auto neighbours = std::make_shared<Names>();
-  for (const std::string& name : names) {
-    if (difference.IdOfEqual(name) != nullptr) {
-      neighbours = std::make_shared<Names>();
-    } else if (difference.Has(name)) {
-      neighbours->insert(difference.HolderOf(name));
-    } else {
-      change.forebears.try_emplace(name, neighbours);
-    }
-  }
 }
 
 }  // namespace lacuna::sync

@@ -1,24 +1,35 @@
-// Keeps the rows that a sync reads again where they were in the table's order, and new ones last.
+// Where the files that a sync copies go in the table's order. No value or bound of a file counts:
+//
+// 1. A file that is copied again keeps its place, and so does a folder's file that was renamed.
+// 2. The outputs of a Delta or Iceberg commit that removes files stand, in each partition, where
+//    the first of the removed files stood.
+// 3. All other files go last, in the source's order. After them come the changed ones that the user
+//    calls growing.
+//
+// journal/sync-places.md gives the reasons.
 #pragma once
 
+#include <set>
 #include <span>
+#include <string>
 
 #include "sync/difference.h"
 #include "sync/snapshot.h"
 
 namespace lacuna::sync {
 
-// Call after Difference::Complete. Names the leaving file whose place each such file takes, and
-// puts those files in the order that their rows had, which need not be the source's. In a
-// lake, a file that has lost or regained rows under another name counts as read again.
-Status KeepPlaces(publish::Table& table, const format::Tree& tree, const Difference& difference,
-                  bool is_lake, publish::Change& change);
+struct PlaceHints {
+  bool is_lake = false;  // The source is a Delta or Iceberg table.
+  // If false, the table has another source's files, whose places mean nothing.
+  bool keeps_places = true;
+  std::span<const SourceCommit> commits;  // since the last sync, if the source still has them
+  std::set<std::string> growing;          // names of a folder's files
+};
 
-// Then one of these gives the files with new names their Change::forebears, where that is known.
-void TraceByCommits(std::span<const SourceCommit> commits, const Difference& difference,
-                    publish::Change& change);
-// In a folder, a file may stand for the one with its bytes, or else for those that no unchanged
-// file parts it from in the order of names.
-void TraceByNames(const Difference& difference, AfterPoint reading, publish::Change& change);
+// Call after Difference::Complete. Puts the change's files, which come in the source's order, into
+// the order that they will have in the table. Each then either has a leaving file among
+// Change::predecessors, whose place it takes, or is marked as appended.
+Status PlaceFiles(publish::Table& table, const format::Tree& tree, const Difference& difference,
+                  const PlaceHints& hints, publish::Change& change);
 
 }  // namespace lacuna::sync

@@ -1,6 +1,9 @@
 #include "sync/rewrites.h"
 
 #include <algorithm>
+#include <memory>
+#include <set>
+#include <span>
 #include <unordered_map>
 
 namespace lacuna::sync {
@@ -20,26 +23,26 @@ using Descents = std::unordered_map<std::string_view, std::shared_ptr<Descent>>;
 
 // What the other kinds of commit add counts as new.
 Descents Descend(std::span<const SourceCommit> commits,
-                 const std::map<std::string, Digest>& leaving, const std::set<Kind>& passing_rows) {
+                 const std::map<std::string, Digest>& leaving) {
   Descents descents;
   for (const auto& [name, id] : leaving) {
     descents[StemOf(name)] = std::make_shared<Descent>(Descent{{name}});
   }
   for (const SourceCommit& commit : commits) {
-    if (!passing_rows.contains(commit.kind)) {
-      for (const std::string& name : commit.added) descents.erase(StemOf(name));
+    if (commit.kind != Kind::kRewrite) {
+      for (const SourceCommit::File& file : commit.added) descents.erase(StemOf(file.name));
       continue;
     }
     if (commit.removed.empty()) continue;
     const auto outputs = std::make_shared<Descent>(Descent{.is_rewritten = true});
     std::set<const Descent*> seen;
-    for (const std::string& name : commit.removed) {
-      const auto input = descents.find(StemOf(name));
+    for (const SourceCommit::File& file : commit.removed) {
+      const auto input = descents.find(StemOf(file.name));
       outputs->has_others |= input == descents.end() || input->second->has_others;
       if (input == descents.end() || !seen.insert(input->second.get()).second) continue;
       outputs->held.insert(input->second->held.begin(), input->second->held.end());
     }
-    for (const std::string& name : commit.added) descents[StemOf(name)] = outputs;
+    for (const SourceCommit::File& file : commit.added) descents[StemOf(file.name)] = outputs;
   }
   return descents;
 }
@@ -50,7 +53,7 @@ format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& co
                               const std::map<std::string, Digest>& leaving,
                               const std::map<std::string, Digest>& arriving) {
   if (!commits) return {leaving, arriving, Rows::kMixed};
-  const Descents descents = Descend(*commits, leaving, {Kind::kRewrite});
+  const Descents descents = Descend(*commits, leaving);
   format::Rewrite rewrite;
   if (std::ranges::count(*commits, Kind::kOther, &SourceCommit::kind) > 0)
     rewrite.rows = Rows::kFewer;
@@ -66,20 +69,6 @@ format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& co
     if (descent.has_others) rewrite.rows = Rows::kMixed;
   }
   return rewrite;
-}
-
-std::map<std::string, std::shared_ptr<const std::set<std::string>>> TraceForebears(
-    std::span<const SourceCommit> commits, const std::map<std::string, Digest>& leaving) {
-  const Descents descents = Descend(commits, leaving, {Kind::kRewrite, Kind::kOther});
-  std::map<std::string, std::shared_ptr<const std::set<std::string>>> forebears;
-  for (const SourceCommit& commit : commits) {
-    for (const std::string& name : commit.added) {
-      const auto found = descents.find(StemOf(name));
-      if (found != descents.end() && !found->second->held.empty())
-        forebears[name] = {found->second, &found->second->held};
-    }
-  }
-  return forebears;
 }
 
 }  // namespace lacuna::sync

@@ -3,10 +3,7 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <optional>
-#include <set>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -21,10 +18,5 @@ namespace lacuna::sync {
 format::Rewrite TraceRewrites(const std::optional<std::vector<SourceCommit>>& commits,
                               const std::map<std::string, Digest>& leaving,
                               const std::map<std::string, Digest>& arriving);
-
-// By the name of each file that the commits add: those of `leaving` whose rows may have passed into
-// it, changed or not. One that can have none is left out.
-std::map<std::string, std::shared_ptr<const std::set<std::string>>> TraceForebears(
-    std::span<const SourceCommit> commits, const std::map<std::string, Digest>& leaving);
 
 }  // namespace lacuna::sync

@@ -36,9 +36,15 @@ struct SourceCommit {
     kRewrite,  // `added` have just the rows of `removed`
     kOther,
   };
+  struct File {
+    std::string name;
+    // Equal for the files of one partition. Delta may leave it out for a file that it removes.
+    std::optional<std::string> partition;
+    bool stays = false;  // It is removed only to be added again with more of its rows deleted.
+  };
   Kind kind = Kind::kOther;
-  std::vector<std::string> removed;
-  std::vector<std::string> added;
+  std::vector<File> removed;
+  std::vector<File> added;
 };
 
 struct SourceSnapshot {

@@ -20,13 +20,18 @@ States StatesOf(std::span<const publish::InputFile> files) {
   return states;
 }
 
-void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed) {
+bool TagsDiffer(std::span<const publish::InputFile> files) {
+  return std::ranges::any_of(files, [&](const publish::InputFile& file) {
+    return file.fetch && file.stamp.inode != files.front().stamp.inode;
+  });
+}
+
+void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed, bool has_tags) {
+  if (has_tags) return;
   constexpr auto kFineStep = std::chrono::milliseconds(20);
   constexpr auto kCoarseStep = std::chrono::seconds(2) + kFineStep;  // FAT's
   Duration step{};
   for (const publish::InputFile& file : files) {
-    if (file.fetch && file.stamp.modified_nanos == 0)
-      continue;  // An object's tag follows its bytes.
     step = std::max<Duration>(
         step, file.stamp.changed_nanos % std::nano::den == 0 ? kCoarseStep : kFineStep);
   }

@@ -17,9 +17,14 @@ using States = std::map<std::string, std::string>;
 States StatesOf(std::span<const SourceFile> files);
 States StatesOf(std::span<const publish::InputFile> files);
 
+// Whether the files are objects of a bucket that don't all have the same ETag. A gateway that gives
+// all its objects one ETag, or none, fails this test, and so does a single object.
+bool TagsDiffer(std::span<const publish::InputFile> files);
+
 // A file system's clock moves in steps, and a file that is written again within one keeps its
 // stamp. Once a whole step has passed since the listing, what is read is the last that had that
 // stamp. This compares no two clocks, since a file server's may be far from ours.
-void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed);
+// With `has_tags`, something other than its time shows a change of a file, so there is no wait.
+void AwaitNextStamps(std::span<const publish::InputFile> files, Deadline listed, bool has_tags);
 
 }  // namespace lacuna::sync

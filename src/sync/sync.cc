@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "format/synced_deletions.h"
 #include "publish/change/marking.h"
+#include "publish/head/channel.h"
 #include "publish/input/folder_values.h"
 #include "publish/share.h"
 #include "sync/delta/delta.h"
@@ -52,6 +53,15 @@ Result<std::string> FoldersAbove(const publish::InputFile& file) {
   return text;
 }
 
+// A version of a sync has no writer's rows, so no channel's offset would be true of it. With its
+// channels gone, the table refuses writers again.
+void EndChannels(const format::Root& head, publish::Change& change) {
+  for (const auto& [name, channel] : publish::ChannelsOf(head)) {
+    change.properties[publish::ChannelProperty(name)] = "";
+    change.properties[publish::kVacancyProperty] = publish::NewStamp();
+  }
+}
+
 // One comparison of a table's head with one state of its source.
 class Attempt {
  public:
@@ -80,12 +90,14 @@ class Attempt {
     if (options_.is_later_round && head_) request.columns.rename.clear();
     LACUNA_ASSIGN(target_, ReadTarget());
     const Deadline listed = Clock::now();
+    LACUNA_TRY(CheckGrowing());
+    tags_differ_ = TagsDiffer(target_.files);
     const std::optional<Lineage>& lineage = target_.lineage;
     if (lineage) request.declared_columns = lineage->columns;
     if (MayHaveMisreadFolder()) workspace_.note(kReadingAgain);
     if (!lineage) LACUNA_TRY(FindOutdated());
     LACUNA_ASSIGN(request.inputs, FindFilesToRead());
-    AwaitNextStamps(request.inputs, listed);
+    AwaitNextStamps(request.inputs, listed, target_.lineage || tags_differ_);
     if (!request.inputs.empty() || !difference_.Unwanted().empty()) LACUNA_TRY(CheckListing());
     if (!options_.take_over) takeover_ = JudgeTakeover(root_, difference_, before_, target_.record);
     LACUNA_TRY(takeover_.Check(difference_.CountAmongSources()));
@@ -183,6 +195,7 @@ class Attempt {
     }
     const bool files_serve = target_.lineage ? target_.lineage->files_serve
                                              : HasSameFolders() && !MayHaveMisreadFolder();
+    if (!target_.lineage && tags_differ_) difference_.RenewNotesWithoutTimes(target_.files);
     const auto may_stay = std::span(target_.files).first(files_serve ? target_.files.size() : 0);
     LACUNA_ASSIGN(auto losses, lost_.Survey(table_, root_.tree, difference_, may_stay));
     auto inputs = difference_.Compare(std::move(target_.files), std::move(losses), files_serve,
@@ -325,11 +338,20 @@ class Attempt {
     change.ends_declared_types = had_schema && !lineage;
     record.misfits.merge(LeaveMisfitsOut(root_, difference_, change.files, unread_));
     Status values_stay;
+    const Ids foreign = difference_.Foreign();
+    const Ids guarded = Guarded();
     const auto may_keep = [&](const format::NamedFile& held, const publish::StagedFile& copy) {
       if (lineage) return GivesTheSame(held, copy, root_, lineage->columns);
       if (unread_.files.contains(held.entry.name)) return false;
-      // It may have come from under other column=value folders.
-      if (options_.take_over && held.entry.partition != copy.entry.partition) return false;
+      // A file that no sync of this source has copied may have come from under other column=value
+      // folders. Then its rows differ from the source's, though its bytes are the same.
+      if (const std::string& name = copy.entry.name;
+          (options_.take_over || foreign.contains(name)) &&
+          held.entry.partition != copy.entry.partition) {
+        if (values_stay.ok() && guarded.contains(name))
+          values_stay = RefuseForeign(root_, {*guarded.find(name)});
+        return false;
+      }
       if (!had_schema && HasSameFolders()) return true;
       if (values_stay.ok() && !options_.take_over)
         values_stay = CheckValuesStay(root_, held.entry, copy);
@@ -349,11 +371,15 @@ class Attempt {
       change.refit_columns = !removed_.empty() || !is_fitted_;
       record.fitted_at = number_;
     }
-    // A folder's file that was only touched makes no version, and so its note is not written.
+    // Notes are written only with a version. A file on disk that was only touched makes none, and
+    // is read again by each sync. Any other is too dear to read again, so its note is worth a
+    // version.
+    const bool saves_notes = has_read && (lineage || IsS3(url_) || !foreign.empty());
     if (IsNews(record) || !change.files.empty() || !removed_.empty() || !change.marks.empty() ||
-        ((lineage || !difference_.Foreign().empty()) && has_read)) {
+        saves_notes || difference_.has_renewed_notes()) {
       record.columns_at = number_;
       change.properties[kRecordProperty] = record.Encode();
+      EndChannels(root_, change);
     }
     const bool has_old_rows =
         difference_.CountEqual() > 0 || (!unread_.files.empty() && !options_.take_over);
@@ -362,8 +388,7 @@ class Attempt {
       change.replace_all = true;
       change.removals.clear();
     }
-    // Another source's files are in its order, and so are those of a folder that is all new.
-    if (some_stay || (!options_.take_over && (lineage || has_old_rows))) LACUNA_TRY(Place(change));
+    LACUNA_TRY(Place(change, /*keeps_places=*/some_stay || !options_.take_over));
     return NoteRewrites(change);
   }
 
@@ -377,14 +402,31 @@ class Attempt {
     }
   }
 
-  Status Place(publish::Change& change) {
-    LACUNA_TRY(KeepPlaces(table_, root_.tree, difference_, target_.lineage.has_value(), change));
-    if (change.removals.empty() || change.predecessors.size() == change.files.size()) return {};
-    if (is_plain_folder_) {
-      TraceByNames(difference_, options_.settings.after_point, change);
-    } else if (Follows(target_.record.identity)) {
-      LACUNA_ASSIGN(const Commits commits, ReadCommits());
-      if (commits) TraceByCommits(*commits, difference_, change);
+  Status Place(publish::Change& change, bool keeps_places) {
+    Commits commits;
+    const bool has_choice = change.files.size() > (difference_.Unwanted().empty() ? 1 : 0);
+    if (has_choice && keeps_places && Follows(target_.record.identity)) {
+      LACUNA_ASSIGN(commits, ReadCommits());
+    }
+    PlaceHints hints{.is_lake = target_.lineage.has_value(),
+                     .keeps_places = keeps_places,
+                     .growing = options_.growing};
+    if (commits) hints.commits = *commits;
+    return PlaceFiles(table_, root_.tree, difference_, hints, change);
+  }
+
+  Status CheckGrowing() const {
+    for (const std::string& name : options_.growing) {
+      if (!is_plain_folder_) {
+        return Fail(Code::kInvalid, Reason::kBadSource,
+                    "--growing is for a plain folder, and this source's log gives the order of its "
+                    "files; leave the option out");
+      }
+      // It may be absent for a moment, between being closed and starting again.
+      if (states_.contains(name)) continue;
+      workspace_.note(std::format(
+          "the source has no file '{}' at present; give --growing a file's path below the source",
+          Printable(name)));
     }
     return {};
   }
@@ -449,8 +491,9 @@ class Attempt {
     if (std::ranges::none_of(thinned, had_lost)) return thinned;
     LACUNA_ASSIGN(const Commits commits, ReadCommits());
     std::set<std::string> added;
-    for (const SourceCommit& commit : commits.value_or(std::vector<SourceCommit>()))
-      added.insert(commit.added.begin(), commit.added.end());
+    for (const SourceCommit& commit : commits.value_or(std::vector<SourceCommit>())) {
+      for (const SourceCommit::File& file : commit.added) added.insert(file.name);
+    }
     std::erase_if(thinned, [&](const auto& file) {
       return had_lost(file) && (!commits || added.contains(file.first));
     });
@@ -508,8 +551,9 @@ class Attempt {
   Target target_;
   LostRows lost_{store_};
   bool is_plain_folder_ = false;
-  bool is_fitted_ = false;  // if the source is a folder
-  UnreadValues unread_;     // likewise
+  bool tags_differ_ = false;  // see TagsDiffer
+  bool is_fitted_ = false;    // if the source is a folder
+  UnreadValues unread_;       // likewise
   States states_;
   std::set<std::string> touched_;  // the source's files that the commit adds, takes out or marks
   std::optional<Commits> commits_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct Options {
   bool take_over = false;            // replace rows that `publish` or another source gave the table
   // Of a watch. A table that still exists has had the renames, and a second swap would undo them.
   bool is_later_round = false;
+  // Names of a folder's files that start again with later rows, so that a changed one goes last.
+  std::set<std::string> growing;
   std::string partition_zone;  // see PartitionTimes; in place of the one that the table knows
   IcebergOptions iceberg;
 };

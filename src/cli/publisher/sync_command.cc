@@ -10,6 +10,7 @@
 #include "cli/publisher/column_options.h"
 #include "cli/publisher/output.h"
 #include "cli/publisher/spread_options.h"
+#include "sync/iceberg/committed.h"
 #include "sync/iceberg/rest_catalog.h"
 #include "sync/sync.h"
 
@@ -161,6 +162,15 @@ Status RunSync(PublisherSession& session, SyncArguments& arguments) {
     LACUNA_ASSIGN(arguments.options.iceberg.catalog,
                   sync::RestCatalog::Make(arguments.iceberg_catalog, arguments.iceberg_warehouse));
   }
+  if (arguments.watch && arguments.iceberg_catalog.empty() && sync::IsMetadataFile(url)) {
+    return Fail(
+        Code::kInvalid, Reason::kBadSource,
+        "--watch would never see a new commit, since {} is one state of its table, and "
+        "each commit writes another metadata file. Watch the table's name with "
+        "--iceberg-catalog, or its folder if that has metadata/version-hint.text. With any "
+        "other catalog, ask it for the current metadata file, and sync that without --watch",
+        Printable(url));
+  }
   sync::Store store(session.workspace().temp_dir, arguments.jobs);
   if (arguments.dry_run) return RunDryRun(session, store, url, arguments);
   if (!arguments.share.empty()) return RunShare(session, store, url, arguments);
@@ -235,6 +245,12 @@ void AddSyncCommand(CLI::App& app) {
   // journal/sync-state.md.
   command.add_flag("--take-over", arguments->options.take_over,
                    "Replace the rows that `publish` or another source gave the table");
+  command
+      .add_option("--growing", arguments->options.growing,
+                  "A folder's file, such as open.parquet, that starts again with later rows. When "
+                  "it changes it goes last, in place of keeping its place. May be repeated")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
   command.add_option(
       "--partition-time-zone", arguments->options.partition_zone,
       "The writer's zone, for Delta's partition times without an offset; the table remembers it");

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <map>
 #include <ranges>
+#include <set>
 #include <tuple>
 #include <unordered_map>
 
@@ -15,6 +16,7 @@
 #include "sync/require.h"
 #include "sync/snapshot.h"
 #include "sync/store/parquet_rows.h"
+#include "sync/store/s3.h"
 
 namespace lacuna::sync {
 namespace {
@@ -100,7 +102,8 @@ Result<std::vector<Json>> ReadActions(Store& store, const Object& object) {
       return ForEachParquetRow(
           store, object,
           {"add.path", "add.partitionValues", "add.size", "add.modificationTime",
-           "add.deletionVector", "metaData", "protocol", "sidecar.path", "sidecar.sizeInBytes"},
+           "add.deletionVector", "add.defaultRowCommitVersion", "metaData", "protocol",
+           "sidecar.path", "sidecar.sizeInBytes"},
           [&](Json row) { actions.push_back(std::move(row)); });
     }
     return store.ForEachLine(object, [&](std::string_view line) {
@@ -121,7 +124,9 @@ class Replay {
     for (; !files.empty(); files = files.subspan(std::min(files.size(), kFilesAtOnce))) {
       std::vector<std::vector<Json>> read(std::min(files.size(), kFilesAtOnce));
       LACUNA_TRY(ParallelFor(read.size(), store_.jobs(), [&](size_t i) -> Status {
-        LACUNA_ASSIGN(read[i], ReadActions(store_, files[i]));
+        Result<std::vector<Json>> actions = ReadActions(store_, files[i]);
+        if (!actions.ok() && lacks_start_ && IsArchived(actions.error())) return {};
+        LACUNA_ASSIGN(read[i], std::move(actions));
         return {};
       }));
       for (size_t i = 0; i < read.size(); ++i) {
@@ -131,7 +136,8 @@ class Replay {
     return {};
   }
 
-  // In place of all else, to learn the turns of the files that these commits add.
+  // In place of all else, to learn the turns of the files that these commits add. A checkpoint has
+  // made them obsolete, so one that a bucket has archived counts as one that was deleted.
   Status ApplyFromMidway(std::span<const Object> commits) {
     is_in_checkpoint_ = false;
     lacks_start_ = true;
@@ -139,7 +145,7 @@ class Replay {
   }
 
   // A checkpoint's rows have no order, so its files go by their turns in `earlier`. Those that it
-  // lacks go first, by when they were written.
+  // lacks go first: by their commits if the table tracks rows, and then by when they were written.
   Status FinishCheckpoint(const Replay& earlier) {
     LACUNA_TRY(Apply(std::exchange(sidecars_, {})));
     is_in_checkpoint_ = false;
@@ -150,6 +156,10 @@ class Replay {
         all.emplace_back(file.add.value("modificationTime", int64_t{0}), key, &file);
       SortByName(all, [](const auto& each) { return std::string(std::get<1>(each)); });
       std::ranges::stable_sort(all, {}, [](const auto& each) { return std::get<0>(each); });
+      std::ranges::stable_sort(all, {}, [](const auto& each) {
+        const Json commit = std::get<2>(each)->add.value("defaultRowCommitVersion", Json());
+        return commit.is_number_integer() ? commit.get<int64_t>() : 0;
+      });
       std::ranges::stable_sort(all, {}, [&](const auto& each) {
         const auto found = earlier.live_.find(std::string(std::get<1>(each)));
         return found == earlier.live_.end() ? 0 : found->second.turn;
@@ -258,12 +268,24 @@ class Thinning {
   std::unordered_map<std::string, uint64_t> deleted_before_;  // by path
 };
 
+// Writers spell a null value as null or as empty text, or leave it out.
+std::optional<std::string> PartitionOf(const Json& file) {
+  const Json stated = file.value("partitionValues", Json());
+  if (!stated.is_object()) return std::nullopt;
+  Json values = Json::object();
+  for (const auto& [name, value] : stated.items()) {
+    if (value.is_string() && !value.get_ref<const std::string&>().empty()) values[name] = value;
+  }
+  return values.dump();
+}
+
 // Its actions that change no data count as a commit of their own, before the others.
 Status AddCommit(const std::string& root, std::span<const Json> actions,
                  std::vector<SourceCommit>& commits) {
   SourceCommit rewrite{SourceCommit::Kind::kRewrite};
   SourceCommit change{SourceCommit::Kind::kAppend};
   const Thinning thinning(actions);
+  std::set<std::string> thinned_names;
   for (const Json& action : actions) {
     for (const bool adds : {false, true}) {
       const Json file = action.value(adds ? "add" : "remove", Json());
@@ -272,9 +294,14 @@ Status AddCommit(const std::string& root, std::span<const Json> actions,
       const bool thinned = &commit == &change && adds && thinning.Covers(file);
       if (&commit == &change && (thinned || !adds)) change.kind = SourceCommit::Kind::kOther;
       LACUNA_ASSIGN(const std::string url, DeltaUrl(root, file.at("path")));
-      if (!thinned) (adds ? commit.added : commit.removed).push_back(NameOf(root, url));
+      if (thinned) {
+        thinned_names.insert(NameOf(root, url));
+      } else {
+        (adds ? commit.added : commit.removed).push_back({NameOf(root, url), PartitionOf(file)});
+      }
     }
   }
+  for (SourceCommit::File& file : change.removed) file.stays = thinned_names.contains(file.name);
   commits.push_back(std::move(rewrite));
   commits.push_back(std::move(change));
   return {};
@@ -305,10 +332,12 @@ Result<std::optional<std::vector<SourceCommit>>> ReadDeltaCommits(Store& store,
   LACUNA_ASSIGN(const std::vector<Object> files, ListCommits(store, root, *known + 1, last));
   if (files.size() != last - *known) return std::nullopt;
   std::vector<std::vector<SourceCommit>> read(files.size());
-  LACUNA_TRY(ParallelFor(files.size(), store.jobs(), [&](size_t i) -> Status {
+  const Status status = ParallelFor(files.size(), store.jobs(), [&](size_t i) -> Status {
     LACUNA_ASSIGN(const std::vector<Json> actions, ReadActions(store, files[i]));
     return CatchBadMetadata(files[i].url, [&] { return AddCommit(root, actions, read[i]); });
-  }));
+  });
+  if (!status.ok() && IsArchived(status.error())) return std::nullopt;
+  LACUNA_TRY(status);
   std::vector<SourceCommit> commits;
   for (auto& some : read) std::ranges::move(some, std::back_inserter(commits));
   return commits;

@@ -21,10 +21,6 @@ constexpr std::string_view kXTableKey = "XTABLE_METADATA";
 // How long a commit that is under way gets to reach the hint.
 constexpr auto kHintDelayMax = std::chrono::seconds(1);
 
-bool IsMetadataFile(std::string_view url) {
-  return url.ends_with(".metadata.json") || url.ends_with(".metadata.json.gz");
-}
-
 // A table without a catalog commits by renaming a file to v7.metadata.json. A catalog's writer
 // makes 00007-UUID.metadata.json first, and then tries to commit it.
 enum class Naming : uint8_t { kRenamed, kCatalog, kOther };
@@ -224,6 +220,10 @@ Status RefuseIcebergBesideDelta(Store& store, const std::string& source) {
         "--iceberg-catalog, or a .metadata.json file",
         Printable(source));
   });
+}
+
+bool IsMetadataFile(std::string_view url) {
+  return url.ends_with(".metadata.json") || url.ends_with(".metadata.json.gz");
 }
 
 Result<std::optional<IcebergMetadata>> FindCommitted(Store& store, const std::string& source,

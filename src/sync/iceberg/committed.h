@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/result.h"
 #include "sync/iceberg/metadata.h"
@@ -10,6 +11,9 @@
 #include "sync/store/store.h"
 
 namespace lacuna::sync {
+
+// Whether the address ends as that of a metadata file does. Such a file is one state of its table.
+bool IsMetadataFile(std::string_view url);
 
 // `source` is a table's name if there is a catalog. Otherwise it is a metadata file, or a table's
 // folder with a version hint. Empty if it has no sign of Iceberg. Fails with kInvalid

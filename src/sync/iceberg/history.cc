@@ -5,6 +5,7 @@
 
 #include "base/parallel.h"
 #include "sync/iceberg/manifests.h"
+#include "sync/store/s3.h"
 
 namespace lacuna::sync {
 namespace {
@@ -36,12 +37,7 @@ Status Describe(Store& store, const IcebergPlace& place, const Json& snapshot,
   const std::string operation = snapshot.value("summary", Json::object()).value("operation", "");
   if (operation == "append") commit.kind = SourceCommit::Kind::kAppend;
   if (operation == "replace") commit.kind = SourceCommit::Kind::kRewrite;
-  LACUNA_ASSIGN(const ChangedFiles changed, ReadChangedFiles(store, place, snapshot));
-  for (const std::string& url : changed.removed) {
-    commit.removed.push_back(NameOf(place.root(), url));
-  }
-  for (const std::string& url : changed.added) commit.added.push_back(NameOf(place.root(), url));
-  return {};
+  return ReadChangedFiles(store, place, snapshot, commit);
 }
 
 }  // namespace
@@ -60,7 +56,8 @@ Result<std::optional<std::vector<SourceCommit>>> IcebergCommitsSince(
     });
   });
   if (read.ok()) return commits;
-  if (read.error().code == Code::kNotFound) return std::nullopt;  // It has just been expired.
+  // A snapshot has just been expired, or a bucket has archived its manifests.
+  if (read.error().code == Code::kNotFound || IsArchived(read.error())) return std::nullopt;
   return read.error();
 }
 

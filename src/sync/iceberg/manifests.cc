@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <set>
+#include <span>
 #include <tuple>
 
 #include "base/parallel.h"
@@ -114,19 +116,59 @@ Result<std::vector<Json>> ListManifests(Store& store, const IcebergPlace& place,
   return manifests;
 }
 
+// Equal for equal partition values, also if their column was widened between two manifests. Avro's
+// reader gives one form to ints and longs, and one to floats and doubles. A wider decimal has more
+// bytes of its sign in front, so those are left out. That can only make two partitions pass for
+// one.
+std::string PartitionKey(Json partition) {
+  for (Json& value : partition) {
+    if (!value.is_binary()) continue;
+    Json::binary_t& bytes = value.get_binary();
+    const bool is_negative = !bytes.empty() && bytes.front() > INT8_MAX;
+    const uint8_t sign = is_negative ? UINT8_MAX : 0;
+    bytes.erase(bytes.begin(),
+                std::ranges::find_if(bytes, [&](uint8_t byte) { return byte != sign; }));
+    bytes.insert(bytes.begin(), sign);
+  }
+  std::string key;
+  Json::to_cbor(partition, key);
+  return key;
+}
+
+// The specs whose manifests don't all give a partition field the same name and kind of value, as
+// when one writer stores a UUID as text and another as bytes. Their keys prove no difference.
+std::set<int> SpecsWithMixedForms(std::span<const IcebergFile> files) {
+  std::set<int> mixed;
+  std::map<int, Json>
+      forms;  // by spec: for each field, a value that is not null, if it has had one
+  for (const IcebergFile& file : files) {
+    Json& form = forms.try_emplace(file.spec, file.partition).first->second;
+    if (form.size() != file.partition.size()) mixed.insert(file.spec);
+    for (const auto& [field, value] : file.partition.items()) {
+      if (form.contains(field) && form[field].is_null()) form[field] = value;
+      if (!form.contains(field) || (!value.is_null() && form[field].type() != value.type()))
+        mixed.insert(file.spec);
+    }
+  }
+  return mixed;
+}
+
 // They stay listed after a rewrite, but apply only to older files, and to none of another
 // partition. `files` are in the order of their sequence numbers.
 Status DropSpentEqualityDeletes(std::vector<IcebergFile>& files) {
   using Kind = IcebergFile::Kind;
-  std::map<int, std::map<std::vector<uint8_t>, int64_t>> oldest;  // by spec and partition
+  if (std::ranges::count(files, Kind::kEqualityDeletes, &IcebergFile::kind) == 0) return {};
+  const std::set<int> mixed = SpecsWithMixedForms(files);
+  std::map<int, std::map<std::string, int64_t>> oldest;  // by spec and partition
   std::map<int, int64_t> oldest_of_spec;
   for (const IcebergFile& file : files) {
+    const std::string partition = mixed.contains(file.spec) ? "" : PartitionKey(file.partition);
     if (file.kind == Kind::kData) {
-      oldest[file.spec].try_emplace(Json::to_cbor(file.partition), file.sequence);
+      oldest[file.spec].try_emplace(partition, file.sequence);
       oldest_of_spec.try_emplace(file.spec, file.sequence);
     }
     if (file.kind != Kind::kEqualityDeletes) continue;
-    const auto own = oldest[file.spec].find(Json::to_cbor(file.partition));
+    const auto own = oldest[file.spec].find(partition);
     bool applies = own != oldest[file.spec].end() && own->second < file.sequence;
     for (const auto& [spec, sequence] : oldest_of_spec)
       applies = applies || (spec != file.spec && sequence < file.sequence);
@@ -160,26 +202,26 @@ Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace&
   return files;
 }
 
-Result<ChangedFiles> ReadChangedFiles(Store& store, const IcebergPlace& place,
-                                      const Json& snapshot) {
+Status ReadChangedFiles(Store& store, const IcebergPlace& place, const Json& snapshot,
+                        SourceCommit& commit) {
   const int64_t id = snapshot.at("snapshot-id");
   LACUNA_ASSIGN(const std::vector<Json> manifests, ListManifests(store, place, snapshot));
-  ChangedFiles changed;
   for (const Json& manifest : manifests) {
     if (NumberOr(manifest, "added_snapshot_id", id) != id) continue;
     if (NumberOr(manifest, "content", kData) != kData) continue;
     LACUNA_ASSIGN(const std::vector<Json> entries, ReadEntries(store, place, manifest));
     for (const Json& entry : entries) {
-      LACUNA_ASSIGN(const std::string url,
-                    place.Url(entry.at("data_file").at("file_path").get<std::string>()));
-      if (entry.at("status") == kAddedStatus && NumberOr(entry, "snapshot_id", id) == id) {
-        changed.added.push_back(url);
-      }
+      const Json& json = entry.at("data_file");
+      LACUNA_ASSIGN(const std::string url, place.Url(json.at("file_path").get<std::string>()));
+      const SourceCommit::File file{NameOf(place.root(), url),
+                                    PartitionKey(json.value("partition", Json()))};
+      if (entry.at("status") == kAddedStatus && NumberOr(entry, "snapshot_id", id) == id)
+        commit.added.push_back(file);
       // A new manifest keeps no earlier removal. PyIceberg's overwrite leaves the adder's id here.
-      if (entry.at("status") == kDeletedStatus) changed.removed.push_back(url);
+      if (entry.at("status") == kDeletedStatus) commit.removed.push_back(file);
     }
   }
-  return changed;
+  return {};
 }
 
 }  // namespace lacuna::sync

@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "sync/iceberg/metadata.h"
+#include "sync/snapshot.h"
 #include "sync/store/store.h"
 
 namespace lacuna::sync {
@@ -38,12 +39,8 @@ struct IcebergFile {
 Result<std::vector<IcebergFile>> ReadLiveFiles(Store& store, const IcebergPlace& place,
                                                const nlohmann::json& snapshot);
 
-// The addresses of the data files that one snapshot's own commit changed. Throws likewise.
-struct ChangedFiles {
-  std::vector<std::string> removed;
-  std::vector<std::string> added;
-};
-Result<ChangedFiles> ReadChangedFiles(Store& store, const IcebergPlace& place,
-                                      const nlohmann::json& snapshot);
+// Gives `commit` the data files that one snapshot's own commit changed. Throws likewise.
+Status ReadChangedFiles(Store& store, const IcebergPlace& place, const nlohmann::json& snapshot,
+                        SourceCommit& commit);
 
 }  // namespace lacuna::sync

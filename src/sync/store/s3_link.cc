@@ -26,6 +26,9 @@ Aws::S3::S3ClientConfiguration Configuration(size_t connections_max, const S3Pat
   });
   Aws::S3::S3ClientConfiguration configuration;
   configuration.maxConnections = static_cast<unsigned>(connections_max);
+  // This covers the lookup of the server's name, which takes 5 s if one name server is down.
+  constexpr int kConnectMsMax = 10'000;
+  configuration.connectTimeoutMs = kConnectMsMax;
   configuration.requestTimeoutMs = patience.silence.count();
   if (patience.retries) {
     configuration.retryStrategy =

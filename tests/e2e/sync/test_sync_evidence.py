@@ -283,19 +283,10 @@ def test_a_lakes_new_file_follows_the_merged_ones_that_are_read_again(cluster, t
         log.commit(log.add(f"{name}.parquet", {"x": [x]}))
         cluster.run("sync", table, tmp_path)
     cluster.run("compact", table)
-    log.commit({"remove": {"path": "f3.parquet"}}, log.add("1c.parquet", {"x": [3]}))
+    log.commit({"remove": {"path": "f3.parquet"}})
+    log.commit(log.add("1c.parquet", {"x": [3]}))
     cluster.run("sync", table, tmp_path)
     assert cluster.host.rows(f"SELECT x FROM {table}") == [[1], [2], [3]]
-
-
-def test_a_folder_that_is_all_new_is_in_the_order_of_its_names(cluster, table, tmp_path):
-    for part in (1, 0):
-        write(tmp_path / f"{part}.parquet", x=[part])
-        cluster.run("sync", table, tmp_path)
-    for part in (0, 1):
-        write(tmp_path / f"{part}.parquet", x=[10 + part])
-    cluster.run("sync", table, tmp_path)
-    assert cluster.host.rows(f"SELECT x FROM {table}") == [[10], [11]]
 
 
 def test_a_folders_merged_files_keep_their_order_when_one_leaves(cluster, table, tmp_path):

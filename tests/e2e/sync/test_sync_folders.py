@@ -45,11 +45,15 @@ def test_a_table_follows_a_folder(lake):
     assert lake.sync() == first and lake.url in lake.logged_source()
 
     put(lake, "day=2/same.parquet", x=[2])
-    assert lake.sync() == first
+    # In a bucket, a version records the object's new time.
+    touched = lake.sync()
+    assert (touched == first) != lake.url.startswith("s3:") and lake.sync() == touched
+    assert lake.cluster.host.rows(f"FROM changes_since('{lake.name}', 1)") == []
     put(lake, "day=1/000000_0", x=[3])
     put(lake, "day=3/new.parquet", x=[4])
     lake.delete("day=2/twin.parquet")
-    assert lake.sync().startswith(f"{lake.name}@2-") and xs(lake) == [1, 2, 3, 4]
+    assert lake.sync().startswith(f"{lake.name}@{2 if touched == first else 3}-")
+    assert xs(lake) == [1, 2, 3, 4]
     lake.cluster.run("rollback", lake.name, 1)
     lake.sync()
     assert xs(lake) == [1, 2, 3, 4]

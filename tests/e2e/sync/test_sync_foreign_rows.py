@@ -4,9 +4,10 @@ import uuid
 
 import pytest
 
+import lacuna
 from support.delta_log import Log, field
-from support.feeding import feed, stream
-from support.publishing import columns, refusal, values, write
+from support.feeding import feed, offsets, open_writer, stream
+from support.publishing import columns, heads, refusal, values, write
 
 
 @pytest.fixture
@@ -20,7 +21,7 @@ def test_rows_from_elsewhere_need_the_flag(shared_cluster, table, tmp_path, give
     cluster, lake = shared_cluster, write(tmp_path / "lake/a.parquet", x=[1]).parent
     cluster.run("sync", table, lake)
     if giver == "writer":
-        assert feed(cluster, table, stream([7]))[0] == 0
+        assert feed(cluster, table, stream([7]), "--take-over")[0] == 0
     else:
         cluster.publish(table, write(tmp_path / giver, x=[7]))
     if is_merged:
@@ -70,3 +71,53 @@ def test_the_type_of_a_delta_tables_folders_does_not_outlast_it(shared_cluster, 
         write(tmp_path / f"plain/code={code}/a.parquet", x=[x])
     shared_cluster.run("sync", table, tmp_path / "plain", "--take-over")
     assert values(shared_cluster, table, "code") == ["007", "7"]
+
+
+@pytest.mark.parametrize("folder", ["", "venue=XLON/"])
+def test_a_folder_value_that_was_given_by_hand_needs_the_flag(
+    shared_cluster, table, tmp_path, folder
+):
+    lake = tmp_path / "lake"
+    write(lake / f"{folder}a.parquet", x=[1])
+    write(lake / f"{folder}b.parquet", x=[2])
+    shared_cluster.run("sync", table, lake)
+    expected = shared_cluster.host.rows(f"FROM {table}")
+    by_hand = write(tmp_path / "mine/venue=XNYS/b.parquet", x=[2])
+    flags = ["--add-column=venue"] * (not folder)
+    shared_cluster.publish(table, by_hand, f"--replace={folder}b.parquet", *flags)
+    assert "--take-over" in refusal(shared_cluster, "sync", table, lake)
+    shared_cluster.run("sync", table, lake, "--take-over")
+    assert shared_cluster.host.rows(f"FROM {table}") == expected
+
+
+def test_a_synced_table_refuses_writers(shared_cluster, table, tmp_path):
+    lake = write(tmp_path / "lake/a.parquet", x=[1]).parent
+    early = open_writer(shared_cluster, table, "early")
+    shared_cluster.run("sync", table, lake)
+    before = heads(shared_cluster)
+    code, _, errors = feed(shared_cluster, table, stream([7]))
+    assert code == 1 and "--take-over" in errors
+    with pytest.raises(lacuna.Error, match="take_over=True"):
+        open_writer(shared_cluster, table)
+    with pytest.raises(lacuna.Error, match="take_over=True"), early:
+        early.write({"x": [7]})
+    assert heads(shared_cluster) == before
+    write(lake / "b.parquet", x=[2])
+    shared_cluster.run("sync", table, lake)
+    assert values(shared_cluster, table) == [1, 2]
+
+
+def test_writers_and_syncs_take_a_table_over_from_each_other(shared_cluster, table, tmp_path):
+    lake = write(tmp_path / "lake/a.parquet", x=[1]).parent
+    shared_cluster.run("sync", table, lake)
+    with open_writer(shared_cluster, table, take_over=True) as first:
+        first.write({"x": [2]}, 2)
+    second = open_writer(shared_cluster, table, "b")
+    second.write({"x": [3]}, 3)
+    second.flush()
+    assert values(shared_cluster, table) == [1, 2, 3]
+    shared_cluster.run("sync", table, lake, "--take-over")
+    with pytest.raises(lacuna.ShutOut), second:
+        second.write({"x": [4]}, 4)
+    assert feed(shared_cluster, table, stream([5]))[0] == 1
+    assert (values(shared_cluster, table), offsets(shared_cluster, table)) == ([1], {})

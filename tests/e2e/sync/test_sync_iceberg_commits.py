@@ -259,3 +259,16 @@ def test_a_catalog_may_give_another_address_on_its_own_server(lake, catalog, is_
         catalog.faults.append((200, json.dumps({"overrides": overrides}).encode(), {}))
         *source, address = catalog.source()
         assert synced(lake, *source, address + "/dev" * is_same_server) == [1] and not other.paths
+
+
+@both
+def test_a_metadata_file_cannot_be_watched(lake, writer):
+    writer.run(f"url = '{lake.url}'; t = create()")
+    for x in (1, 2):
+        writer.run(f"t.append(of({x}))")
+        file = writer.table("{'m': [t.metadata_location]}")[0][0].as_py()
+        lake.source = [file, "--watch"]
+        assert "sync that without --watch" in lake.refusal()
+        lake.source = [file]
+        lake.sync()
+    assert values(lake.cluster, lake.name) == [1, 2]

@@ -64,14 +64,16 @@ def avro(schema, records):
     return output
 
 def commit(fields, files, spec=None):
-    '''`spec` is the field that partitions the table, as each file's `partition` says.'''
+    '''`spec` is the field that partitions the table, as each file's `partition` says.
+    A file may have a `spec` of its own, with that field as it was when the file was written.'''
     global version
     version += 1
-    parts = [types.NestedField.model_validate(spec | {"id": 1000})] if spec else []
-    entry = m.manifest_entry_schema_with_data_file(3, m.data_file_with_partition(types.StructType(*parts), 3))
     manifests = []
     for file in files:
         file.setdefault("added", version)
+        own = file.get("spec", spec)
+        parts = [types.NestedField.model_validate(own | {"id": 1000})] if own else []
+        entry = m.manifest_entry_schema_with_data_file(3, m.data_file_with_partition(types.StructType(*parts), 3))
         record = m.DataFile.from_args(3, **{"partition": Record(), **file})
         path = avro(entry, [m.ManifestEntry.from_args(3, status=1, snapshot_id=file["added"], data_file=record)])
         counts = {f"{a}_{b}_count": 1 for a in ("added", "existing", "deleted") for b in ("files", "rows")}
@@ -271,3 +273,36 @@ def test_an_equality_delete_counts_only_while_an_older_file_is_left(lake, step, 
     )
     assert "rewrite_data_files" in lake.refusal()
     assert step("commit([X], [data(X, x=[1, 3]) | {'added': 2}, gone])", "x") == [[1], [3]]
+
+
+@on_disk
+@pytest.mark.parametrize(
+    ("narrow", "wide", "value", "other"),
+    [
+        ("decimal(9, 2)", "decimal(18, 2)", "Decimal('97.50')", "Decimal('97.51')"),
+        ("decimal(9, 2)", "decimal(38, 2)", "Decimal('-0.01')", "Decimal('2.55')"),
+        ("decimal(9, 2)", "decimal(18, 2)", "Decimal('0.00')", "Decimal('-0.01')"),
+        ("int", "long", "-7", "7"),
+        ("float", "double", "0.5", "1.5"),
+    ],
+)
+def test_an_equality_delete_applies_across_a_widened_partition_column(
+    lake, step, writer, narrow, wide, value, other
+):
+    def delete_in(partition):
+        return f"""
+            gone = data(X, x=[2]) | {{'content': 2, 'equality_ids': [1]}}
+            commit([X, wide], [old, gone | {{'partition': Record({partition})}}], wide)"""
+
+    step(
+        f"""
+        from decimal import Decimal
+        narrow, wide = field(2, 'k', '{narrow}'), field(2, 'k', '{wide}')
+        old = data(X, narrow, x=[1, 2], k=[{value}] * 2)
+        old |= {{'partition': Record({value}), 'spec': narrow}}
+        commit([X, narrow], [old], narrow)""",
+        "x",
+    )
+    assert step(delete_in(other), "x") == [[1], [2]]
+    writer.run(delete_in(value))
+    assert "equality delete" in lake.refusal()

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from support.delta_log import Log, field
+from support.delta_log import Log, field, roaring, z85
 from support.lakes import both, on_disk, parquet, writer_fixture
 
 pytest_plugins = ["support.lakes"]
@@ -14,8 +14,8 @@ pytest_plugins = ["support.lakes"]
 writer = writer_fixture("iceberg", "")
 
 
-def in_order(lake):
-    lake.sync()
+def in_order(lake, *flags):
+    lake.sync(*flags)
     return lake.rows()["x"].to_pylist()
 
 
@@ -103,7 +103,7 @@ def gone(name, changes_data=True):
         ({"1": [1], "4": [40]}, [1, 20, 30, 40]),
         ({"1": None, "4": [40]}, [20, 30, 40]),
         ({"1": [1], "3": [30, 31], "4": [40]}, [1, 20, 30, 31, 40]),
-        ({"1": None, "1-again": [1], "4": [40]}, [1, 20, 30, 40]),
+        ({"1": None, "1-again": [1], "4": [40]}, [20, 30, 1, 40]),
         ({"1": None, "3": None, "3-again": [31]}, [20, 31]),
     ],
 )
@@ -136,7 +136,7 @@ def test_a_closed_file_goes_before_the_open_one(lake, open_name):
             lake.put(f"h{hour}.parquet", parquet(tied(hour - 1, hours=[hour - 1])))
         lake.put(f"{open_name}.parquet", parquet(tied(hour, hours=[hour])))
         lake.put("a.parquet", parquet(tied(0, hours=[0])))
-        assert in_order(lake) == list(range(hour + 1))
+        assert in_order(lake, f"--growing={open_name}.parquet") == list(range(hour + 1))
 
 
 @on_disk
@@ -171,3 +171,125 @@ def test_and_only_what_iceberg_rewrote(lake, writer):
         t.append(tied(2))
     """) == [0, 1, 2]
     assert run("t.append(tied(3)); t.delete('x = 0')") == [1, 2, 3]
+
+
+@both
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("has_times", [False, True])
+def test_a_corrected_file_keeps_its_place_whatever_its_values(lake, is_merged, has_times):
+    def put(number, x):
+        lake.put(f"{number}.parquet", parquet(tied(x, hours=[x]) if has_times else {"x": [x]}))
+
+    for number in (1, 2, 3):
+        put(number, number)
+    lake.sync()
+    if is_merged:
+        lake.cluster.run("compact", lake.name)
+    put(2, 9)
+    put(4, 4)
+    assert in_order(lake) == [1, 9, 3, 4]
+
+
+@on_disk
+def test_files_keep_their_places_when_all_have_changed(lake):
+    for x, name in enumerate("ba"):
+        lake.put(f"{name}.parquet", parquet(x=[x]))
+        lake.sync()
+    for x, name in enumerate("ba", 10):
+        lake.put(f"{name}.parquet", parquet(x=[x]))
+    assert in_order(lake) == [10, 11]
+
+
+@on_disk
+@pytest.mark.parametrize("flags", [[], ["--growing=current.parquet"]])
+def test_a_file_that_is_closed_by_renaming_goes_before_the_next_of_its_name(lake, flags):
+    lake.put("current.parquet", parquet(x=[0]))
+    for x in (1, 2):
+        lake.sync(*flags)
+        Path(lake.url, "current.parquet").rename(f"{lake.url}/h{x}.parquet")
+        lake.put("current.parquet", parquet(x=[x]))
+    assert in_order(lake, *flags) == [0, 1, 2]
+
+
+@on_disk
+def test_a_growing_file_moves_only_when_it_changes(lake):
+    for x, name in enumerate(["a", "current"]):
+        lake.put(f"{name}.parquet", parquet(x=[x]))
+    lake.sync()
+    lake.put("b.parquet", parquet(x=[2]))
+    lake.sync()
+    lake.cluster.run("compact", lake.name)
+    lake.put("a.parquet", parquet(x=[-1]))
+    assert in_order(lake, "--growing=current.parquet") == [-1, 1, 2]
+    lake.put("current.parquet", parquet(x=[3]))
+    assert in_order(lake, "--growing=current.parquet") == [-1, 2, 3]
+    mistyped = lake.cluster.run("sync", lake.name, lake.url, "--growing=curent.parquet")
+    assert "no file 'curent.parquet'" in mistyped.stderr
+
+
+@on_disk
+def test_a_lake_has_no_growing_file(lake):
+    log = Log(lake.url, field("x"))
+    log.commit(log.add("a", {"x": [1]}))
+    lake.source = [lake.url, "--growing=a"]
+    assert "for a plain folder" in lake.refusal()
+
+
+@on_disk
+@pytest.mark.parametrize("syncs_each", [False, True])
+@pytest.mark.parametrize("states_partitions", [False, True])
+def test_deltas_outputs_stand_where_the_first_input_of_their_partition_stood(
+    lake, syncs_each, states_partitions
+):
+    def add(name, *x):
+        return log.add(name, {"x": x}, partitionValues={"day": name[0]})
+
+    def remove(name):
+        stated = {"partitionValues": {"day": name[0]}} if states_partitions else {}
+        return {"remove": gone(name)["remove"] | stated}
+
+    log = Log(lake.url, field("x"), field("day", "string"))
+    log.commit(log.schema(field("x"), field("day", "string"), partition=["day"]))
+    log.commit(add("a1", 90), add("b1", 80), add("c1", 70), add("a2", 60), add("b2", 50))
+    lake.sync()
+    for actions in [
+        [add("d1", 40)],
+        [add("c2", 30)],
+        [*map(remove, ["b2", "a2", "b1", "a1"]), add("e1", 5), add("b3", 3), add("a3", 1, 2)],
+        [remove("d1"), add("d2", 4)],
+        [remove("a3"), add("a5", 1), add("a4", 2)],
+    ]:
+        log.commit(*actions)
+        if syncs_each:
+            lake.sync()
+    assert in_order(lake) == [1, 2, 3, 70, 4, 30, 5]
+
+
+@on_disk
+def test_rows_that_delta_updates_beside_a_deletion_vector_go_last(lake):
+    log = Log(lake.url, field("x"), features=["deletionVectors"])
+    log.commit(log.add("a", {"x": range(10)}), log.add("b", {"x": [10]}))
+    lake.sync()
+    data, count = roaring([0])
+    vector = {"storageType": "i", "pathOrInlineDv": z85(data), "sizeInBytes": len(data)}
+    thinned = log.add("a", deletionVector=vector | {"cardinality": count})
+    log.commit(gone("a"), thinned, log.add("c", {"x": [-1]}))
+    assert in_order(lake) == [*range(1, 11), -1]
+
+
+@on_disk
+def test_icebergs_outputs_stay_in_their_partitions(lake, writer):
+    def run(code):
+        writer.run(code)
+        lake.source = [writer.table("{'m': [t.metadata_location]}")[0][0].as_py()]
+        return in_order(lake)
+
+    assert run(f"""
+        schema = pa.schema([("x", pa.int64()), ("day", pa.int64())])
+        t = catalog.create_table("n.days", schema, "{lake.url}")
+        with t.update_spec() as spec:
+            spec.add_identity("day")
+        for first in (30, 10, 20):
+            t.append(pa.table({{"x": [first, first + 1], "day": [first] * 2}}))
+    """) == [30, 31, 10, 11, 20, 21]
+    assert run("t.delete('x = 20 or x = 30')") == [31, 10, 11, 21]

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from support.delta_log import Log, field, roaring, z85
+from support.delta_log import Log, Thinning, field, roaring, z85
 from support.publishing import write
 
 
@@ -159,3 +159,13 @@ def test_nor_are_they_in_a_plain_folder(source, tmp_path_factory):
     (folder / "0.parquet").unlink()
     source.sync("sync", source.table, folder)
     assert [source.since(token) for token in tokens] == [[1, 2], [2], []]
+
+
+def test_a_synced_deletion_shows_only_in_changes_since(source):
+    name = source.append()
+    gone, first = source.files[name][0], source.sync()
+    Thinning(source.log).set(name, [0])
+    source.sync()
+    assert source.since(first) == []
+    changes = source.cluster.host.rows(f"FROM changes_since('{source.table}', '{first}')")
+    assert changes == [[gone, "delete"]]

@@ -8,11 +8,13 @@ import subprocess
 import time
 import urllib.parse
 import uuid
+from pathlib import Path
 from xml.sax.saxutils import escape
 
 import pytest
 
 from harness.program import command_line, wait_until
+from support.delta_log import Log, field
 from support.lakes import parquet
 from support.loopback_server import LoopbackServer
 from support.publishing import heads, values, write
@@ -392,3 +394,68 @@ def test_a_partition_of_what_may_not_be_listed_is_not_taken_for_plain(bucket, sy
     for source in ("s3://b/t/day=1", "s3://b/t/day=1/hour=9"):
         assert "--plain-files" in sync(source, command)
     assert sync("s3://b/t/day=1", command, "--plain-files") == [0]
+
+
+def with_times(bucket):
+    """Has the bucket list its objects' times. Returns their minutes, by key, which start at 0."""
+    minutes = {}
+
+    def dated(found):
+        minute = minutes.get(urllib.parse.unquote(found[1].decode()), 0)
+        return found[0] + b"<LastModified>2027-01-05T09:%02d:00.000Z</LastModified>" % minute
+
+    def change(request, reply):
+        if "list-type" in request.path:
+            return reply[0], re.sub(b"<Key>(.*?)</Key>", dated, reply[1]), {}
+        return None
+
+    bucket.change = change
+    return minutes
+
+
+@pytest.mark.parametrize("tag", [lambda key: '"0"', lambda key: f'"{key}"'], ids=["one", "by key"])
+def test_a_correction_shows_in_its_time_if_the_etag_stays(bucket, sync, tag):
+    bucket.tag, minutes = tag, with_times(bucket)
+    assert sync() == list(range(8))
+    assert len(parquet(x=[9])) == len(bucket.objects["t/7.parquet"])
+    bucket.objects["t/7.parquet"], minutes["t/7.parquet"] = parquet(x=[9]), 1
+    assert sync() == [*range(7), 9]
+
+
+def test_an_object_is_read_once_for_each_new_time(bucket, sync):
+    def reads():
+        keys, dated = [], bucket.change
+
+        def note(request, reply):
+            if request.command == "GET" and request.path.endswith(".parquet"):
+                keys.append(request.path)
+            return dated(request, reply)
+
+        bucket.change = note
+        assert sync() == list(range(8))
+        bucket.change = dated
+        return len(keys)
+
+    # Without times, the table's notes are those that release 0.5.0 wrote of any object.
+    assert reads() == 8
+    minutes = with_times(bucket)
+    assert reads() == 0
+    minutes["t/3.parquet"] = 1
+    assert [reads(), reads()] == [1, 0]
+
+
+def test_archived_commits_before_a_checkpoint_count_as_deleted(bucket, sync, tmp_path):
+    def archived(request, _):
+        if re.search(r"/0{19}[0-2]\.json$", request.path):
+            return 403, b"<Error><Code>InvalidObjectState</Code></Error>", {}
+        return None
+
+    log, adds = Log(tmp_path, field("x")), []
+    for x in range(4):
+        adds.append(log.add(f"{x}.parquet", {"x": [x]}))
+        log.commit(adds[-1])
+    log.write(f"{4:020}.checkpoint.{log.id}.json", log.protocol, log.schema(field("x")), *adds)
+    files = filter(Path.is_file, tmp_path.rglob("*"))
+    bucket.objects = {f"t/{path.relative_to(tmp_path)}": path.read_bytes() for path in files}
+    bucket.change = archived
+    assert sync() == [0, 1, 2, 3]
