@@ -110,7 +110,53 @@ class Generator {
     return all.comes_in_order && Below(2) == 0 ? all : Sort(all);
   }
 
+  // Each outer row is joined with what a few steps make of its own matches in another relation.
+  Relation CorrelatedQuery() {
+    const Relation outer = Make(0);
+    const Relation other = Make(Below(2));
+    const std::mt19937 draws = random_;
+    const size_t ctes = ctes_;
+    Relation out = {{}, {}, false};
+    for (const Row& row : outer.rows) {
+      random_ = draws;  // So that every outer row gets the same steps.
+      ctes_ = ctes;
+      Relation own = {std::format("FROM ({}) i WHERE i.a = o.a", other.sql),
+                      Matches(row, other.rows)};
+      for (size_t steps = 1 + Below(4); steps > 0; --steps) own = CorrelatedStep(std::move(own));
+      out.sql = std::format("SELECT o.a, r.b, r.c FROM ({}) o, LATERAL ({}) r", outer.sql, own.sql);
+      for (const Row& made : own.rows) out.rows.push_back({row[0], made[1], made[2]});
+    }
+    return Sort(out);
+  }
+
  private:
+  Relation CorrelatedStep(Relation in) {
+    constexpr std::array kSteps = {&Generator::Filter,       &Generator::Sort,   &Generator::Top,
+                                   &Generator::Limit,        &Generator::Limit,  &Generator::Group,
+                                   &Generator::DistinctOn,   &Generator::Window, &Generator::Unnest,
+                                   &Generator::UnnestInFrom, &Generator::Twice};
+    in.comes_in_order = true;  // A correlated LIMIT goes by the order that settles ties.
+    return (this->*kSteps[Below(kSteps.size())])(in);
+  }
+
+  Relation UnnestInFrom(const Relation& in) {
+    const size_t item = Below(1000);
+    Relation out = {
+        std::format("SELECT p.a, p.b, u.c FROM ({}) p, unnest([p.c, {}]) u(c)", in.sql, item),
+        {},
+        false};
+    for (const Row& row : in.rows) out.rows.insert(out.rows.end(), {row, {row[0], row[1], item}});
+    return out;
+  }
+
+  Relation Twice(const Relation& in) {
+    const std::string name = std::format("w{}", ctes_++);
+    const Relation shared = {"FROM " + name, in.rows};
+    Relation both = Union(Sort(shared), shared);
+    both.sql = std::format("WITH {} AS ({}) {}", name, in.sql, both.sql);
+    return both;
+  }
+
   size_t Below(size_t end) { return random_() % end; }
   Key AnyKey() { return {Below(2), Below(2) == 0, Below(3) == 0}; }
 
@@ -413,6 +459,13 @@ TEST_F(RowOrderTest, AnswersFollowTheManualWithAndWithoutReuse) {
     const Relation query = generator_.Query();
     Check(host_.Run(query.sql), query);
     for (int run = 0; run < 2; ++run) Check(host_.Run({.sql = query.sql, .reuse = &store}), query);
+  }
+}
+
+TEST_F(RowOrderTest, CorrelatedSubqueriesFollowTheManual) {
+  for (int i = 0; i < 200; ++i) {
+    const Relation query = generator_.CorrelatedQuery();
+    Check(host_.Run(query.sql), query);
   }
 }
 

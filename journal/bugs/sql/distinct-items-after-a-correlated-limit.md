@@ -13,4 +13,7 @@ The first tester's other form has a subquery in a `WHERE` above the sort. That i
 **Open.** A sort in an outer CTE, or in an uncorrelated part of a union, is hidden by the join that the engine makes of the subquery. Its test is in
 tests/e2e/query/test_open_engine.py.
 
-**Test.** `test_distinct_items_follow_a_correlated_limit_that_is_sorted`.
+**Test.** `test_distinct_items_go_by_value_after_a_correlated_limit`.
+
+**Later.** We removed the rule itself. An aggregate's `DISTINCT` items now always go by value unless the call has an `ORDER BY`,
+which ends the open case too. [The record of correlated order](correlated-order.md#the-patch-is-gone) has the reasons.

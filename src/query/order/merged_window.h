@@ -19,8 +19,9 @@ bool CanMergeWindow(duck::ClientContext& context, const duck::vector<ExpressionP
 struct WindowInput {
   // Settles ties as row_order.h does, or backwards. May be empty if no call can tell them apart.
   std::optional<duck::BoundOrderByNode> order;
-  bool is_reordered = false;  // Its scan does not give row groups in the table's order.
-  bool feeds_answer = true;   // The answer may begin before the window has ended.
+  // Its rows do not leave in their order, as when its scan takes row groups in another.
+  bool is_reordered = false;
+  bool feeds_answer = true;  // The answer may begin before the window has ended.
   // The answer may have begun when it starts. So it can decline only as it is planned, by a sample.
   bool may_start_late = false;
   // It is called before any row is given, if the first rows have no runs worth merging.

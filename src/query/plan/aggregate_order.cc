@@ -69,7 +69,7 @@ class Orderer {
                      : UnaskedOrderOf(*order_.root(), *op_.children[0]);
     if (call.IsDistinct()) {
       if (call.order_bys && TellsTiesApart(call)) AddToOrder(call, KeysOfItems(call.children));
-      if (!call.order_bys && (PicksOneRow(call) || HeedsWholeOrder(call))) OrderDistinct(place);
+      if (!call.order_bys && (PicksOneRow(call) || HeedsWholeOrder(call))) OrderByValue(call);
     } else if (IsExtreme(call)) {
       if (!call.children[1]->IsVolatile()) AddToOrder(call, Ties());
     } else if (call.order_bys ? TellsTiesApart(call) : TakesOrderOfInput(call)) {
@@ -85,12 +85,11 @@ class Orderer {
     return ties_.at(recursive_);
   }
 
-  PromisedOrder Promised() const { return PromisedOrderOf(*order_.root(), *op_.children[0]); }
-
   bool TakesOrderOfInput(const BoundAggregateExpression& call) {
     if ((!PicksOneRow(call) && !HeedsWholeOrder(call)) || call.children[0]->IsFoldable())
       return false;
-    if (call.function.name == "any_value" && Promised() == PromisedOrder::kNone) return false;
+    if (call.function.name == "any_value" && !ComesInOrder(*order_.root(), *op_.children[0]))
+      return false;
     return !Ties().empty();
   }
 
@@ -116,39 +115,14 @@ class Orderer {
     if (is_unasked) place->SetAlias(kUnaskedAlias);
   }
 
-  // Each value counts at its first row in a sorted subquery. Otherwise they go by value, as after
-  // SELECT DISTINCT.
-  void OrderDistinct(ExpressionPtr& place) {
-    auto& call = place->Cast<BoundAggregateExpression>();
+  // The items of a call with DISTINCT go by value, as rows do after SELECT DISTINCT.
+  void OrderByValue(BoundAggregateExpression& call) {
     if (call.IsVolatile()) return;
     ExpressionPtr value = call.children[0]->Copy();
     duck::ExpressionBinder::PushCollation(order_.binder().context, value,
                                           call.children[0]->return_type);
-    if (!FollowsASort(*order_.root(), *op_.children[0]) || op_.grouping_sets.size() > 1) {
-      call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
-      call.order_bys->orders.push_back(Ascending(std::move(value)));
-      return;
-    }
-    duck::vector<ExpressionPtr> equal_in;
-    for (const ExpressionPtr& group : op_.groups) equal_in.push_back(group->Copy());
-    equal_in.push_back(std::move(value));
-    if (call.filter) equal_in.push_back(call.filter->Copy());
-    if (op_.expressions.size() == 1) {
-      // No other call needs the other rows, so they can be dropped, which needs no sort.
-      auto firsts = duck::make_uniq<duck::LogicalDistinct>(std::move(equal_in),
-                                                           duck::DistinctType::DISTINCT_ON);
-      firsts->AddChild(std::move(op_.children[0]));
-      op_.children[0] = std::move(firsts);
-      Ties();
-    } else {
-      duck::vector<ExpressionPtr> tests;
-      tests.push_back(
-          IsFirstAmongEquals(order_.binder(), op_.children[0], equal_in, CopyOf(Ties())));
-      if (call.filter) tests.push_back(std::move(call.filter));
-      call.filter = AllOf(std::move(tests));
-    }
-    call.aggr_type = duck::AggregateType::NON_DISTINCT;
-    Order(place);
+    call.order_bys = duck::make_uniq<duck::BoundOrderModifier>();
+    call.order_bys->orders.push_back(Ascending(std::move(value)));
   }
 
   RowOrder& order_;

@@ -11,9 +11,7 @@
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/operator/logical_window.hpp"
 #include "query/order/extremes.h"
-#include "query/plan/order_rules.h"
 #include "query/types/expressions.h"
-#include "query/types/window_frames.h"
 
 namespace lacuna::query {
 namespace {
@@ -39,7 +37,7 @@ std::string SeparatorOf(const BoundWindowExpression& call) {
 // lists the items, and whatever uses its value sorts and aggregates that list.
 class Orderer : public duck::LogicalOperatorVisitor {
  public:
-  explicit Orderer(RowOrder& order) : order_(order), context_(order.binder().context) {}
+  explicit Orderer(duck::ClientContext& context) : context_(context) {}
 
   void VisitOperator(duck::LogicalOperator& op) override {
     VisitOperatorChildren(op);
@@ -66,10 +64,6 @@ class Orderer : public duck::LogicalOperatorVisitor {
     call.distinct = HeedsDistinct(*call.aggregate);
     const std::string name = call.aggregate->name;
     if (!call.arg_orders.empty() || (!kJoinText.contains(name) && !kOthers.contains(name))) return;
-    if (HasWholePartition(call) && !call.IsVolatile() &&
-        FollowsASort(*order_.root(), *op.children[0])) {
-      return KeepFirstRows(call, op.children[0]);
-    }
     auto list = Aggregate(context_, "list", std::move(call.children));
     duck::vector<ExpressionPtr> arguments;
     arguments.push_back(
@@ -84,23 +78,6 @@ class Orderer : public duck::LogicalOperatorVisitor {
     call.bind_info = std::move(list->bind_info);
   }
 
-  // Each value counts at its first row in a sorted subquery.
-  void KeepFirstRows(BoundWindowExpression& call, duck::unique_ptr<duck::LogicalOperator>& input) {
-    duck::vector<ExpressionPtr> equal_in;
-    for (const ExpressionPtr& key : call.partitions) equal_in.push_back(key->Copy());
-    equal_in.push_back(call.children[0]->Copy());
-    duck::vector<ExpressionPtr> tests;
-    if (call.filter_expr) {
-      equal_in.push_back(call.filter_expr->Copy());
-      tests.push_back(std::move(call.filter_expr));
-    }
-    OrderKeys keys = order_.KeysOf(input, DistinctRows::kByValues, RecursiveRows::kByValues);
-    tests.push_back(IsFirstAmongEquals(order_.binder(), input, equal_in, std::move(keys)));
-    call.filter_expr = AllOf(std::move(tests));
-    call.distinct = false;
-  }
-
-  RowOrder& order_;
   duck::ClientContext& context_;
   duck::column_binding_map_t<ExpressionPtr> values_;
 };
@@ -116,6 +93,8 @@ OrderKeys KeysOfItems(const duck::vector<ExpressionPtr>& arguments) {
   return keys;
 }
 
-void OrderDistinctItemsOfWindows(RowOrder& order) { Orderer(order).VisitOperator(*order.root()); }
+void OrderDistinctItemsOfWindows(RowOrder& order) {
+  Orderer(order.binder().context).VisitOperator(*order.root());
+}
 
 }  // namespace lacuna::query

@@ -9,8 +9,8 @@ namespace lacuna::query {
 // What settles the ties in such a call's own ORDER BY.
 OrderKeys KeysOfItems(const duck::vector<ExpressionPtr>& arguments);
 
-// Before optimization. Has those that can tell take them in the order that they would under GROUP
-// BY.
+// Before optimization. Has each window's call that can tell take its items by value, as under
+// GROUP BY.
 void OrderDistinctItemsOfWindows(RowOrder& order);
 
 }  // namespace lacuna::query

@@ -6,7 +6,6 @@
 
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
-#include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_aggregate.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
@@ -21,34 +20,24 @@ using Type = duck::LogicalOperatorType;
 
 // The engine's name for the rank by which it applies the LIMIT of a correlated subquery.
 constexpr const char* kLimitRankAlias = "limit_rownum";
-// Its name for the first key of a sort that only spells out the order of that LIMIT's rows.
-constexpr const char* kInheritedAlias = "inherited_order";
-
-bool IsRankedBySort(const LogicalOperator& op) {
-  if (!RankOfCorrelatedLimit(op)) return false;
-  const auto& keys = op.children[0]->expressions[0]->Cast<duck::BoundWindowExpression>().orders;
-  return !keys.empty() && keys[0].expression->GetAlias() != kInheritedAlias;
-}
 
 class Promises {
  public:
-  Promises(LogicalOperator& root, bool counts_ranks) : root_(root), counts_ranks_(counts_ranks) {}
+  explicit Promises(LogicalOperator& root) : root_(root) {}
 
-  PromisedOrder Of(LogicalOperator& op) {
-    if (counts_ranks_ && IsRankedBySort(op)) return PromisedOrder::kSorted;
+  bool Of(LogicalOperator& op) {
     switch (OrderRuleOf(op)) {
       case OrderRule::kTable:
       case OrderRule::kArrival:
       case OrderRule::kOneRow:
-        return PromisedOrder::kStored;
+      case OrderRule::kSorts:
+        return true;
       case OrderRule::kKeeps:
       case OrderRule::kProjects:
       case OrderRule::kUnnests:
         return Of(*op.children.back());
-      case OrderRule::kSorts:
-        return PromisedOrder::kSorted;
       case OrderRule::kAppends:
-        return OfUnion(op);
+        return std::ranges::all_of(op.children, [&](const auto& part) { return Of(*part); });
       case OrderRule::kReadsCte:
         return OfCte(CteOf(root_, op.Cast<duck::LogicalCTERef>()));
       case OrderRule::kJoins:
@@ -57,29 +46,18 @@ class Promises {
       case OrderRule::kByValues:
         break;
     }
-    return PromisedOrder::kNone;
+    return false;
   }
 
  private:
-  PromisedOrder OfUnion(LogicalOperator& op) {
-    PromisedOrder all = PromisedOrder::kStored;
-    for (const auto& part : op.children) {
-      const PromisedOrder own = Of(*part);
-      if (own == PromisedOrder::kNone) return own;
-      all = std::max(all, own);
-    }
-    return all;
-  }
-
-  PromisedOrder OfCte(duck::LogicalCTE* cte) {
-    if (cte == nullptr) return PromisedOrder::kNone;
+  bool OfCte(duck::LogicalCTE* cte) {
+    if (cte == nullptr) return false;
     if (!ctes_.contains(cte->table_index)) ctes_.emplace(cte->table_index, Of(*cte->children[0]));
     return ctes_.at(cte->table_index);
   }
 
   LogicalOperator& root_;
-  bool counts_ranks_;
-  std::map<duck::idx_t, PromisedOrder> ctes_;
+  std::map<duck::idx_t, bool> ctes_;
 };
 
 bool ReadsRecursion(LogicalOperator& root, const LogicalOperator& op, std::set<duck::idx_t>& seen) {
@@ -187,13 +165,7 @@ ExpressionPtr RankOfCorrelatedLimit(const LogicalOperator& op) {
   return rank;
 }
 
-PromisedOrder PromisedOrderOf(LogicalOperator& root, LogicalOperator& op) {
-  return Promises(root, /*counts_ranks=*/false).Of(op);
-}
-
-bool FollowsASort(LogicalOperator& root, LogicalOperator& op) {
-  return Promises(root, /*counts_ranks=*/true).Of(op) == PromisedOrder::kSorted;
-}
+bool ComesInOrder(LogicalOperator& root, LogicalOperator& op) { return Promises(root).Of(op); }
 
 RecursiveRows UnaskedOrderOf(LogicalOperator& root, const LogicalOperator& op) {
   std::set<duck::idx_t> seen;

@@ -34,12 +34,8 @@ duck::LogicalCTE* CteOf(duck::LogicalOperator& root, const duck::LogicalCTERef& 
 // Null unless `op` is what the engine has made of a correlated LIMIT.
 ExpressionPtr RankOfCorrelatedLimit(const duck::LogicalOperator& op);
 
-// In which order the manual says that rows come, without a further ORDER BY.
-enum class PromisedOrder : uint8_t { kNone, kStored, kSorted };
-PromisedOrder PromisedOrderOf(duck::LogicalOperator& root, duck::LogicalOperator& op);
-// Whether an ORDER BY has sorted the rows. That of a correlated LIMIT counts too, though the engine
-// only ranks those, so they need not come in that order.
-bool FollowsASort(duck::LogicalOperator& root, duck::LogicalOperator& op);
+// Whether the manual says in which order the rows of `op` come, without a further ORDER BY.
+bool ComesInOrder(duck::LogicalOperator& root, duck::LogicalOperator& op);
 
 // For a function that has no ORDER BY, but can tell in which order the rows of `op` come. A
 // recursion's steps say more than its values.

@@ -17,6 +17,7 @@
 #include "query/plan/indexed_asof.h"
 #include "query/plan/leading_rows.h"
 #include "query/plan/memory_steps.h"
+#include "query/plan/row_order.h"
 #include "query/plan/scan_order.h"
 #include "query/plan/sort_keys.h"
 #include "query/plan/substitute.h"
@@ -160,6 +161,8 @@ void PlanWindow(duck::ClientContext& context, Plan& place) {
     TurnLeadsRound(*place);
     ReorderScan(context, *place->children[0], order[0]);
   }
+  // It gives its rows as they came, which the operators above must not take for their order.
+  merged->rows.is_reordered |= RanksRows(*place);
   Substitute::Put(context, std::move(merged), place);
 }
 

@@ -28,6 +28,8 @@ using Type = duck::LogicalOperatorType;
 
 // Of a key that every row has. It is null only on the absent side of an outer join.
 constexpr const char* kNumberAlias = "__lacuna_number";
+// Of the call that ranks the rows of a correlated LIMIT, once that rank is used as their order.
+constexpr const char* kRankAlias = "__lacuna_rank";
 // Of a key that Packed has made. Its bytes show where it ends.
 constexpr const char* kPackedAlias = "__lacuna_packed";
 // A union or a CTE packs more into one. Otherwise a chain of them would double its keys at each.
@@ -138,6 +140,8 @@ class RowOrder::Walk {
           return ByNumber(std::move(ColumnsOf(op).back()));
         if (ExpressionPtr rank = RankOfCorrelatedLimit(op)) {
           op.Cast<duck::LogicalFilter>().projection_map.clear();
+          duck::Expression& call = *op.children[0]->expressions[0];
+          if (call.GetAlias().empty()) call.SetAlias(kRankAlias);
           return ByNumber(std::move(rank));
         }
         return Of(op.children.back());
@@ -396,6 +400,10 @@ void RowOrder::Restore(Plan& place, RecursiveRows recursive) {
 
 bool NumbersRows(const LogicalOperator& op) {
   return op.type == Type::LOGICAL_WINDOW && op.expressions[0]->GetAlias() == kNumberAlias;
+}
+
+bool RanksRows(const LogicalOperator& op) {
+  return op.type == Type::LOGICAL_WINDOW && op.expressions[0]->GetAlias() == kRankAlias;
 }
 
 Expressions ColumnsOf(LogicalOperator& op) {

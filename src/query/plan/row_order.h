@@ -54,6 +54,9 @@ class RowOrder {
 
 // Whether `op` is a window that RowOrder has added to number its input's rows from 1.
 bool NumbersRows(const duck::LogicalOperator& op);
+// Whether `op` is the window that stands for the sort of a correlated LIMIT. The order of its rows
+// is then that of their ranks, though it need not give them in that order.
+bool RanksRows(const duck::LogicalOperator& op);
 
 duck::vector<ExpressionPtr> ColumnsOf(duck::LogicalOperator& op);
 // Puts a projection of `columns` above `place`.

@@ -200,16 +200,16 @@ class Keeper {
  private:
   void Window(Plan& place, bool is_seen, std::optional<idx_t> rows_max) {
     auto& op = place->Cast<duck::LogicalWindow>();
-    const PromisedOrder promised = PromisedOrderOf(*root_, *op.children[0]);
-    const bool sorts_back = restores_ && is_seen && std::ranges::any_of(op.expressions, Sorts) &&
-                            promised != PromisedOrder::kNone;
+    const bool in_order = ComesInOrder(*root_, *op.children[0]);
+    const bool sorts_back =
+        restores_ && is_seen && std::ranges::any_of(op.expressions, Sorts) && in_order;
     const bool sees_input = !std::ranges::all_of(op.expressions, Sorts);
     const bool breaks_ties = std::ranges::any_of(op.expressions, NeedsTieBreaker);
     if (is_seen && !sorts_back && !NumbersRows(op)) {
       for (ExpressionPtr& call : op.expressions) call->SetAlias(kShownAlias);
     }
-    const bool wants_order = !NumbersRows(op) && promised == PromisedOrder::kNone &&
-                             std::ranges::any_of(op.expressions, TakesRowsAsTheyCome);
+    const bool wants_order =
+        !NumbersRows(op) && !in_order && std::ranges::any_of(op.expressions, TakesRowsAsTheyCome);
     const bool keeps_steps = wants_order && KeepStepsOfRecursion(*root_, op.children[0]);
     const RecursiveRows recursive =
         wants_order ? UnaskedOrderOf(*root_, op) : RecursiveRows::kByValues;

@@ -16,7 +16,6 @@ SPANS = "(VALUES (1, INTERVAL '1 day 2 hours'), (2, INTERVAL 36 HOUR), (3, INTER
 PRICES = (
     "(SELECT unnest(range(7)) AS i, unnest([100, 101, 100, NULL, 107, 102, 150]::DOUBLE[]) AS p)"
 )
-NEWEST = "FROM range(1000) r(t) WHERE t % 100 = k ORDER BY t DESC"
 # One row for the outer row k = 0, and none for any other.
 OWN_ROWS = "range(1) r(x) WHERE x = k"
 # Its batches have from none to all of their rows.
@@ -68,6 +67,10 @@ CASES = {
         ("SELECT quantile_disc(range, 0.07) FROM range(1, 101)", ["7"]),
     ],
     "bit-order": [("SELECT v::BIT AS b FROM unnest(['1', '00', '0', '10101010']) t(v) ORDER BY b", ["0", "00", "1", "10101010"])],
+    "bit-position": [
+        ("SELECT bit_position('1011'::BIT, '101011'::BIT)", ["3"]),
+        ("SELECT count(*) FROM range(1, 40) a(p), range(1, 1100) b(t) WHERE bit_position((bin(p)[2:] || '1')::BIT, bin(t)::BIT) <> strpos(bin(t), (bin(p)[2:] || '1'))", ["0"]),
+    ],
     "cast-decimal-to-float": [
         ("SELECT count(*) FROM range(1, 3000) WHERE (range / 7)::TEXT::DECIMAL(38, 20)::DOUBLE <> range / 7", ["0"]),
     ],
@@ -116,23 +119,6 @@ CASES = {
     ],
     "correlated-not-equal": [
         ("SELECT count(*) FROM (VALUES (1), (NULL)) a(x) WHERE EXISTS (FROM (VALUES (1), (1)) b(y) WHERE x IS DISTINCT FROM y)", ["1"]),
-    ],
-    "correlated-order": [
-        (f"WITH shared AS (FROM range(1000) r(t) ORDER BY t DESC) SELECT count_if(({first}) = 900 + k) FROM (SELECT k, [900 + k - n FOR n IN range(30)] AS times FROM range(100) r(k))", ["100"])
-        for first in (
-            f"FROM ({NEWEST}) LIMIT 1",
-            f"FROM ({NEWEST} LIMIT 5) LIMIT 1",
-            f"SELECT t + 100 FROM ({NEWEST}) LIMIT 1 OFFSET 1",
-            f"WITH own AS ({NEWEST}) FROM own WHERE t IN (FROM own) LIMIT 1",
-            f"SELECT list(t)[1] FROM ({NEWEST})",
-            "FROM shared WHERE t % 100 = k LIMIT 1",
-            "SELECT t + 1 FROM unnest(times) u(t) WHERE t < times[1] LIMIT 1",
-            "SELECT unnest(times) LIMIT 1",
-            "SELECT first(t) FROM (SELECT unnest(times) AS t LIMIT 20)",
-            "SELECT t FROM unnest([times[:3], times[4:]]) a(part), unnest(part) b(t) LIMIT 1",
-            "SELECT list(t)[4] + 3 FROM unnest([times[:3], times[4:]]) a(part) LEFT JOIN unnest(part) b(t) ON true",
-            "SELECT list(s - t)[2] + times[1] - 1 FROM unnest(times) a(s), unnest(times) b(t)",
-        )
     ],
     "correlated-totals": [
         (f"SELECT concat_ws(' ', k, g, n) FROM range(2) o(k), LATERAL (SELECT grouping(x, y) AS g, count(*) AS n FROM (SELECT 0 AS x, 0 AS y) WHERE x = k GROUP BY {groups}) ORDER BY 1", right)
@@ -401,6 +387,7 @@ CASES = {
     "substring-past-the-ends": [
         ("SELECT count(*) FROM range(-5, 6) a(o), range(-5, 6) b(n) WHERE substr('abc', o, n) <> replace(substr('ébc', o, n), 'é', 'a')", ["0"]),
         ("SELECT substr('abc', range, 3) FROM range(-5, 1)", ["a", "ab", "abc", "bc", "c", "ab"]),
+        ("SELECT count(*) FROM unnest(['élève', 'São Tomé', 'abcdé', '日本語x']) t(s), range(-14, 14) a(o), range(-14, 14) b(n) WHERE substring_grapheme(s, o, n) <> substr(s, o, n)", ["0"]),
     ],
     "try-keeps-its-input": [
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),

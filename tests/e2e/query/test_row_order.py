@@ -63,11 +63,18 @@ def test_the_first_of_equally_good_values_wins(host):
 
 
 @pytest.mark.parametrize("beside", ["", ", count(*)"])
-def test_distinct_items_stand_at_their_first_rows_in_a_sorted_subquery(host, beside):
-    sql = f"SELECT list(DISTINCT id % 300) FILTER (ts % 7 > 0){beside} FROM {{}}"
-    ids = np.argsort(TIMES)[IDS % 7 > 0]
-    assert column(host, sql.format(SORTED)) == [list(dict.fromkeys((ids % 300).tolist()))]
-    assert column(host, sql.format("deals")) == [list(range(300))]
+@pytest.mark.parametrize("rows", [SORTED, "deals"])
+def test_distinct_items_go_by_value_unless_the_call_has_an_order(host, rows, beside):
+    sql = f"SELECT list(DISTINCT id % 300 {{}}) FILTER (ts % 7 > 0){beside} FROM {rows}"
+    assert column(host, sql.format("")) == [list(range(300))]
+    assert column(host, sql.format("ORDER BY id % 300 DESC")) == [list(range(300))[::-1]]
+
+
+def test_a_group_by_puts_distinct_items_at_their_first_rows(host):
+    """The manual gives this in place of a sorted subquery."""
+    firsts = "SELECT id % 300 AS item, min(ts) AS first_ts FROM deals GROUP BY item"
+    found = column(host, f"SELECT list(item ORDER BY first_ts) FROM ({firsts})")
+    assert found == [list(dict.fromkeys((np.argsort(TIMES) % 300).tolist()))]
 
 
 SUMS = "(SELECT venue, sum(price) AS total FROM deals GROUP BY venue HAVING total > 0)"
@@ -104,11 +111,10 @@ def test_a_correlated_limit_keeps_its_order(host):
     ],
 )
 @pytest.mark.parametrize("order", ["ORDER BY id DESC", ""])
-def test_distinct_items_follow_a_correlated_limit_that_is_sorted(host, items, order):
+def test_distinct_items_go_by_value_after_a_correlated_limit(host, items, order):
     latest = f"SELECT id FROM deals d WHERE d.venue = p.venue {order} LIMIT 4"
     found = column(host, f"SELECT (SELECT {items.format(latest)}) FROM places p ORDER BY venue")
-    by_sort = [[(ROWS - back + venue) % 3 for back in (5, 10, 15)] for venue in range(5)]
-    assert found == (by_sort if order else [[0, 1, 2]] * 5)
+    assert found == [[0, 1, 2]] * 5
 
 
 @pytest.mark.parametrize(
@@ -116,10 +122,10 @@ def test_distinct_items_follow_a_correlated_limit_that_is_sorted(host, items, or
     [
         ("SELECT unnest(tags) x LIMIT 4", "bmz"),
         ("SELECT unnest(tags) x OFFSET 1", "abmz"),
-        ("SELECT x FROM (SELECT unnest(tags) x ORDER BY x DESC) LIMIT 4", "zmb"),
+        ("SELECT x FROM (SELECT unnest(tags) x ORDER BY x DESC) LIMIT 4", "bmz"),
     ],
 )
-def test_distinct_items_follow_only_a_sort_that_the_query_has(host, rows, items):
+def test_distinct_items_of_a_list_go_by_value(host, rows, items):
     sql = f"SELECT (SELECT string_agg(DISTINCT x, '') FROM ({rows})) FROM"
     assert column(host, f"{sql} (VALUES (['z', 'b', 'z', 'm', 'a'])) v(tags)") == [items]
 

@@ -101,11 +101,10 @@ def test_a_frame_without_keys_follows_the_groups_though_its_call_sorts(host, cal
     assert ask(host, sql)[0].to_pylist() == [0, 0, *range(98)]
 
 
-def test_distinct_items_of_a_partition_follow_a_sorted_subquery(host):
+def test_distinct_items_of_a_partition_go_by_value_after_a_sorted_subquery(host):
     call = "string_agg(DISTINCT k) FILTER (id < 2000) OVER (PARTITION BY id % 2)"
     sql = f"SELECT id, {call}, count(*) OVER () FROM (FROM framed ORDER BY id DESC)"
-    firsts = [dict.fromkeys(KEYS[odd:2000:2][::-1]) for odd in (0, 1)]
-    texts = [",".join(str(k) for k in keys if k is not None) for keys in firsts]
+    texts = [",".join(map(str, sorted(set(KEYS[odd:2000:2]) - {None}))) for odd in (0, 1)]
     assert host.rows(sql) == [[i, texts[i % 2], ROWS] for i in reversed(range(ROWS))]
 
 
