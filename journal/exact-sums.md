@@ -44,12 +44,12 @@ partials are kept. Last digits differ from 0.4.0's.
 A tester then showed three things that the wide states broke. 400,000 groups of five moments ran out of memory, since the engine
 first looks at it after 175,000 groups; a patch now goes by their width. And a window join's tree of states crowded out its
 index, so a wide state now stands for more rows. A matrix of 780 correlations crashed the engine, whose groups must fit in a
-block. A query with states of over half a block [keeps the engine's functions](bugs/sql/many-correlations-change-a-sum.md), and may
-vary as before.
+block. In a query with states of over half a block, the calls with the largest states
+[keep the engine's functions](bugs/sql/many-correlations-change-a-sum.md), and may vary as before.
 
 ## Left open
 
-A moving frame that spills uses the engine's tree, which rounds otherwise than our kernels. The PostgreSQL port's
+A moving frame that spills uses the engine's tree, which rounds otherwise than our kernels. [That stays](limits-of-hosts.md). The PostgreSQL port's
 `sum` and `avg` round at each step, as PostgreSQL's do.
 
 The tests are in tests/e2e/query/test_exact_aggregates.py, with Python's fractions as the oracle.

@@ -283,6 +283,26 @@ const duck::AggregateFunction* ExactFormOf(const duck::Expression& call) {
   return fits ? &form->second : nullptr;
 }
 
+size_t ExactStateBytes(const duck::Expression& call) {
+  const duck::AggregateFunction* form = ExactFormOf(call);
+  return form != nullptr ? form->state_size(*form) : 0;
+}
+
+// A group's keys and states must fit in one of the engine's blocks. Calls get that room in the
+// order of their states' sizes, so sums and means come first and correlations last. Calls of one
+// size all get it or none does. Returns the least size that gets none.
+size_t LeastStateWithoutRoom(const duck::LogicalOperator& op) {
+  constexpr size_t kBytesMax = DEFAULT_BLOCK_ALLOC_SIZE / 2;
+  std::map<size_t, size_t> calls_by_size;
+  for (const ExpressionPtr& call : op.expressions) ++calls_by_size[ExactStateBytes(*call)];
+  size_t bytes = 0;
+  for (const auto& [size, calls] : calls_by_size) {
+    bytes += size * calls;
+    if (bytes > kBytesMax) return size;
+  }
+  return SIZE_MAX;
+}
+
 }  // namespace
 
 bool AddsUpFloats(const duck::Expression& call) { return ExactFormOf(call) != nullptr; }
@@ -293,20 +313,14 @@ bool WillRoundOnce(const duck::Expression& call) {
 }
 
 bool HasRoomForExactStates(const duck::LogicalOperator& op) {
-  // A group's keys and states must fit in one of the engine's blocks.
-  constexpr size_t kBytesMax = DEFAULT_BLOCK_ALLOC_SIZE / 2;
-  size_t bytes = 0;
-  for (const ExpressionPtr& call : op.expressions) {
-    if (const duck::AggregateFunction* form = ExactFormOf(*call)) bytes += form->state_size(*form);
-  }
-  return bytes <= kBytesMax;
+  return LeastStateWithoutRoom(op) == SIZE_MAX;
 }
 
 void RoundAggregatesOnce(duck::LogicalOperator& plan) {
   for (const auto& child : plan.children) RoundAggregatesOnce(*child);
-  if (!HasRoomForExactStates(plan)) return;
+  const size_t too_large = LeastStateWithoutRoom(plan);
   for (const ExpressionPtr& call : plan.expressions) {
-    if (!WillRoundOnce(*call)) continue;
+    if (!WillRoundOnce(*call) || ExactStateBytes(*call) >= too_large) continue;
     const auto replace = [&](duck::AggregateFunction& function) {
       function.name = std::exchange(function, *ExactFormOf(*call)).name;
       function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;

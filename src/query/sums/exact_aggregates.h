@@ -11,7 +11,7 @@ namespace lacuna::query {
 bool AddsUpFloats(const duck::Expression& call);
 // Not in a frame that moves, which would pay for each row. That takes its rows in a fixed order.
 bool WillRoundOnce(const duck::Expression& call);
-// If not, none of its calls rounds once.
+// If not, the calls with the largest states round at each step, such as over 370 correlations.
 bool HasRoomForExactStates(const duck::LogicalOperator& op);
 
 // After optimization, which may bind a call again by its name.

@@ -235,12 +235,19 @@ def test_a_large_matrix_of_correlations_is_answered(shared_cluster):
     assert rows == [pytest.approx([1] * 799)] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="exact states do not fit in a block")
 def test_many_correlations_beside_a_sum_change_none_of_its_digits(busy):
     groups = "GROUP BY ROLLUP (id // 50)"
-    few = "min(id), count(*), sum(x), stddev(y), corr(x, y), sum(DISTINCT x), avg(x) FILTER (id % 7 = 9)"
+    few = "min(id), count(*), sum(x), stddev(y), kurtosis(x), sum(DISTINCT x), avg(x) FILTER (id % 7 = 9)"
     many = ", ".join(f"corr(x, y + {shift})" for shift in range(400))
     alone = ask(busy, f"SELECT {few} FROM t {groups} ORDER BY 1, 2")
     for _ in range(2):
         beside = ask(busy, f"SELECT {few}, {many} FROM t {groups} ORDER BY 1, 2")
         assert beside.select(range(alone.num_columns)) == alone
+
+
+def test_over_370_correlations_differ_only_in_their_last_digits(busy):
+    (alone,) = busy.rows("SELECT corr(x, y) FROM t")
+    for count, error in ((370, 0), (400, 1e-9)):
+        others = ", ".join(f"corr(x, y + {shift})" for shift in range(1, count))
+        (beside,) = busy.rows(f"SELECT corr(x, y), {others} FROM t")
+        assert abs(beside[0] - alone[0]) <= error
