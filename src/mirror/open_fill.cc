@@ -445,6 +445,12 @@ class FillAdmission final : public Admission {
   // At once, or a query on the old version would hold them again. Only the punching can wait.
   void DropOldCopies() {
     if (moves_.empty()) return;
+    // The pins' copy must name the new files while the old bytes are still there. Otherwise only
+    // the database would know where those chunks have gone.
+    const auto is_pinned = [&](const Donor& source) {
+      return parts_.pins.Keeps(source.file()->footer()->chunk(source.index()).sha256);
+    };
+    if (std::ranges::any_of(moves_, is_pinned)) SavePinnedCopy(parts_);
     std::set<SparseFilePtr> files;
     for (const Donor& source : moves_) files.insert(source.file());
     moves_.clear();

@@ -1,3 +1,4 @@
+#include <array>
 #include <filesystem>
 
 #include "base/sqlite.h"
@@ -51,6 +52,32 @@ TEST_F(PinsTest, APinOutlastsTheLossOfTheDatabase) {
   Restart();
   EXPECT_EQ(HeldChunks(), 0);
   ExpectKept();
+}
+
+// No janitor runs here, so the move itself must have saved the copy.
+TEST_F(PinsTest, APinOutlastsACrashThatLosesTheDatabaseRightAfterItsChunksMoved) {
+  format::TestTable table;
+  const format::Token token = table.Append(file_).token();
+  ASSERT_OK(mirror_->PutRoot(table.roots.back()));
+  const Digest top = *table.roots.back().tree.files;
+  ASSERT_OK(mirror_->PutPages(kTable, table.pages.Load({&top, 1}).value()));
+  const std::array metadata = {token.root, top};
+  ASSERT_OK(mirror_->Flush(metadata));
+  const format::FileChunks chunks = file_.AllChunks(kTable);
+  const PinRecord record = {.versions = {{token}}};
+  ASSERT_OK(mirror_->Pin("week", {&chunks, 1}, metadata, {&record, 1}));
+  Restart();
+
+  Fetches(format::MergeTestFiles(std::vector{file_, File(2)}));
+  ASSERT_EQ(HeldChunks(), 2 * kChunks);
+  const Path copy = options_.folder / "pinned";
+  const std::string at_the_crash = disk_.ReadFile(copy).value();
+  ASSERT_OK(mirror_->Evict({}));  // It frees the chunks' old places.
+  mirror_.reset();
+  ASSERT_OK(disk_.WriteFile(copy, at_the_crash));
+  std::filesystem::remove(options_.folder / "presence.db");
+  Restart();
+  EXPECT_EQ(Lacking(file_), 0);
 }
 
 TEST_F(PinsTest, PinsFromBeforeAndAfterUnnoticedDamageOutlastItsRepair) {

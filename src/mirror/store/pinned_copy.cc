@@ -153,6 +153,22 @@ bool IsSound(const File& file, const format::Chunk& chunk) {
   return hash.Finish() == chunk.xxh3;
 }
 
+void Hold(FileRow& row, uint32_t index, uint64_t bytes) {
+  row.map[index / 8] = static_cast<char>(row.map[index / 8] | (1 << (index % 8)));
+  row.held.Add(bytes);
+}
+
+// Takes the chunks of columns that `excerpt` does not describe out of the row. Without their places
+// the file could not be opened, and its pinned chunks would be lost with them.
+void ForgetUndescribedChunks(const format::Footer& excerpt, FileRow& row) {
+  const std::vector<uint32_t> held = row.HeldChunks(excerpt.chunk_count());
+  row.map.assign(row.map.size(), '\0');
+  row.held = {};
+  for (const uint32_t index : held) {
+    if (excerpt.ColumnOf(index)) Hold(row, index, excerpt.chunk(index).length);
+  }
+}
+
 // Adds the pinned chunks that the file has to its row, which may be new, or older than the copy.
 // `file` is null if it is gone.
 void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, const PinStore& pins,
@@ -172,8 +188,12 @@ void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, cons
             info.allocated_bytes > row.allocated_bytes);
   };
   if (known && std::ranges::none_of(PinnedChunks(*excerpt, pins), may_be_there)) return;
+  if (!format::CoversChunks(*excerpt, row.HeldChunks(excerpt->chunk_count()))) {
+    // The file has gained columns since the copy was saved. Its own footer describes those too.
+    if (row.footer_size == excerpt->size()) return;
+    ForgetUndescribedChunks(*excerpt, row);
+  }
   const uint64_t held_before = row.held.chunks;
-  if (!format::CoversChunks(*excerpt, row.HeldChunks(excerpt->chunk_count()))) return;
   // Bytes that a fill has only written read back too.
   const bool is_there = file != nullptr && info.size == excerpt->file_size() && file->Sync().ok();
   const bool is_new = row.file_size == 0;
@@ -191,8 +211,7 @@ void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, cons
   for (const uint32_t index : PinnedChunks(*excerpt, pins)) {
     const format::Chunk chunk = excerpt->chunk(index);
     if (!is_there || row.Holds(index) || !IsSound(*file, chunk)) continue;
-    row.map[index / 8] = static_cast<char>(row.map[index / 8] | (1 << (index % 8)));
-    row.held.Add(chunk.length);
+    Hold(row, index, chunk.length);
     update.places.push_back({chunk.sha256.Prefix(), row.key, index, true});
   }
   // A file that no pin names is in the copy because pinned chunks have moved into it.

@@ -198,12 +198,7 @@ def test_tables_are_listed_on_a_full_disk(cluster, append):
         subprocess.run(["umount", "-l", host.data], check=True)
 
 
-TOO_NARROW = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the pins' copy of the excerpt lacks later columns"
-)
-
-
-@pytest.mark.parametrize("later", ["a", pytest.param("b", marks=TOO_NARROW)])
+@pytest.mark.parametrize("later", ["a", "b"])
 def test_a_pin_outlasts_a_bad_bit_in_the_excerpt_of_a_file_that_its_chunks_moved_to(
     make_cluster, later
 ):
@@ -218,7 +213,7 @@ def test_a_pin_outlasts_a_bad_bit_in_the_excerpt_of_a_file_that_its_chunks_moved
     host.run("fetch", SUM, "--at=week", "--pin=other")  # It saves the copy.
     host.restart()
     host.run("unpin", "other")
-    host.rows(f"SELECT sum({later}) FROM t")
+    total = host.rows(f"SELECT sum({later}) FROM t")
     cluster.origin.stop()
     host.stop()
     database = host.data / "presence.db"
@@ -228,4 +223,7 @@ def test_a_pin_outlasts_a_bad_bit_in_the_excerpt_of_a_file_that_its_chunks_moved
     assert sound in stored
     database.write_bytes(stored.replace(sound, sound[:120] + bytes([sound[120] ^ 1]) + sound[121:]))
     host.start()
+    assert host.rows(SUM, at="week") == sum_of(*data)
+    cluster.origin.start()
+    assert host.rows(f"SELECT sum({later}) FROM t") == total
     assert host.rows(SUM, at="week") == sum_of(*data)
