@@ -60,6 +60,13 @@ Error SystemError(int error_number, std::string_view verb, const Path& path) {
     case ENOSPC:
     case EDQUOT:
       return fail(Code::kNoSpace, Reason::kDiskFull);
+    case EFBIG: {
+      Error error = fail(Code::kIo, Reason::kDiskError);
+      error.message +=
+          "; raise the process's limit on file size (ulimit -f), or use a file system that takes "
+          "larger files";
+      return error;
+    }
     case ENOENT:
       return fail(Code::kNotFound, Reason::kNoSuchFile);
     case EACCES:

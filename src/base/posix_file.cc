@@ -94,7 +94,13 @@ class PosixFile final : public File {
     ::sync_file_range(descriptor_, Offset(offset), Offset(length), SYNC_FILE_RANGE_WRITE);
   }
 
-  Status Sync() override { return Checked(::fdatasync(descriptor_), "sync", path_); }
+  Status Sync() override {
+    LACUNA_TRY(Checked(::fdatasync(descriptor_), "sync", path_));
+    // A mounted bucket may ignore a sync, and store the file or fail only when a descriptor of it
+    // is closed. The destructor could not report that.
+    const int copy = ::fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+    return copy < 0 ? Status() : Checked(::close(copy), "sync", path_);
+  }
   Status SyncAll() { return Checked(::fsync(descriptor_), "sync", path_); }
 
   Status Lock() override {

@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "cli/config_file.h"
+#include "cli/standard_output.h"
 
 namespace {
 
@@ -245,6 +246,10 @@ void PrintError(const Error& error) {
 int RunProgram(CLI::App& app, int argc, char** argv) {
   // A closed socket or pipe must be an error for the code that writes to it.
   std::signal(SIGPIPE, SIG_IGN);
+  // So must a file that passes the limit of `ulimit -f`.
+  std::signal(SIGXFSZ, SIG_IGN);
+  // A launcher may have left it ignored, and no child's exit status could then be read.
+  std::signal(SIGCHLD, SIG_DFL);
   app.require_subcommand(1);
   app.set_version_flag("--version", "lacuna " LACUNA_VERSION);
   app.get_formatter()->enable_footer_formatting(false);
@@ -266,12 +271,14 @@ int RunProgram(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    if (error.get_exit_code() == 0) return app.exit(error);
-    std::cerr << UsageError(app, error);
-    return kExitUsage;
+    if (error.get_exit_code() != 0) {
+      std::cerr << UsageError(app, error);
+      return kExitUsage;
+    }
+    app.exit(error);  // Prints the help or the version.
   }
-  if (!std::cout.flush()) {
-    std::cerr << "lacuna: error: can't write to standard output\n";
+  if (const Status stored = ConfirmStandardOutput(); !stored.ok()) {
+    PrintError(WithContext("the command has run, but its output is lost", stored.error()));
     return kExitError;
   }
   return 0;

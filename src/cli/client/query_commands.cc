@@ -73,7 +73,7 @@ Status RunQuery(const QueryArguments& arguments) {
     std::cerr << "lacuna: note: text that a spreadsheet would run as a formula has a ' before it; "
                  "use --keep-formulas or a pipe to get it unchanged\n";
   }
-  return stats.status();
+  return stats.ok() ? output.Finish() : stats.status();
 }
 
 std::string DescribeReuse(const Json& reuse) {

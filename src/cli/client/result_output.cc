@@ -19,6 +19,7 @@
 #include "base/text.h"
 #include "cli/client/last_word.h"
 #include "cli/client/spoiled_start.h"
+#include "cli/standard_output.h"
 
 namespace lacuna::cli {
 namespace {
@@ -89,7 +90,6 @@ void CatchSignalsForCsv() {
   }
   std::signal(SIGALRM,
               [](int signal) { DieBy(cut_by_signal != 0 ? cut_by_signal.load() : signal); });
-  std::signal(SIGXFSZ, SIG_IGN);  // The write fails instead, as on a full disk.
 }
 
 // Returns how much it wrote, which is nothing if it was interrupted.
@@ -210,6 +210,13 @@ Status ResultOutput::Write(std::string_view piece) {
   const auto write = is_csv_ ? WriteCsv : WriteAll;
   if (is_first && spoils_start_) return WriteSpoiled(piece, write);
   return needs_escaping_ ? write(PrintableLines(piece)) : write(piece);
+}
+
+Status ResultOutput::Finish() const {
+  if (!RestoreStart()) return SystemError(errno, "write to", "standard output");
+  // Before the process of the last word ends. It shares the output, and its close would be the one
+  // that is told of a failure.
+  return ConfirmStandardOutput();
 }
 
 void ResultOutput::MarkCutShort() const {

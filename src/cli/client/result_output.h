@@ -20,7 +20,7 @@ bool HasMarkedText(std::string_view rows);
 // At most one may exist at a time, as it handles signals.
 class ResultOutput {
  public:
-  // With `has_end`, CSV in a file is unreadable until this is destroyed: see spoiled_start.h.
+  // With `has_end`, CSV in a file is unreadable until its end: see spoiled_start.h.
   explicit ResultOutput(const std::string& format, bool has_end = false);
   ResultOutput(const ResultOutput&) = delete;
   ResultOutput& operator=(const ResultOutput&) = delete;
@@ -28,6 +28,8 @@ class ResultOutput {
 
   Status Write(std::string_view piece);
   bool begun() const { return begun_; }
+  // After the last piece of a whole result. Fails unless standard output has stored all of it.
+  Status Finish() const;
   // Makes sure that no reader takes what has been written for a whole result.
   void MarkCutShort() const;
 

@@ -89,7 +89,9 @@ Status WriteSvg(const StatusArguments& arguments) {
   LACUNA_ASSIGN(const Json picture,
                 link.Call("picture", {{"table", table}, {"width", kCellsForSvg}}));
   std::ofstream file(arguments.svg);
-  if (!(file << DrawSvg(picture) << std::flush)) return SystemError(errno, "write", arguments.svg);
+  file << DrawSvg(picture);
+  file.close();  // Some file systems report a failed write only here.
+  if (!file) return SystemError(errno, "write", arguments.svg);
   return {};
 }
 
