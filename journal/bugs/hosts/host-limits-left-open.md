@@ -2,16 +2,8 @@
 
 ## No fix is possible
 
-In each of these, two histories leave the host with the same disk and the same replies, and one of them must be answered.
-
-- **A host that loses its data folder, while the origins go back,** gives the older version as the latest. The only two
-  records of the newer one are then gone, so the host is in the state of a new host of an honest tier, which must answer.
-  A third copy of the floor outside the folder only moves the case to a machine that is installed afresh. Asking other hosts helps only
-  if one that saw the newer version is up, and would let one lying peer stop every new host.
-- **An offline host answers from a pin whose name a tag has since taken.** It can't tell that from there being no such tag, which is
-  what pins are for. The answer names the pin's version truly. Separate names for pins and tags would break every `--at NAME`, and
-  refusing a tag that some pin has would let any analyst stop a publisher, and miss pins that were made offline.
-  A host asks for such tags as it starts and every five minutes, and then refuses the name.
+A host that loses its folder while the origins go back, and a pin whose name a tag has taken, are in
+[the limits of hosts](../../limits-of-hosts.md).
 
 ## Open
 

@@ -1,7 +1,6 @@
 """What hosts still get wrong. journal/bugs/hosts/host-limits-left-open.md says why."""
 
 import contextlib
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import UTC, datetime
@@ -44,40 +43,6 @@ def test_no_answer_is_cut_for_the_memory_of_another(make_cluster):
             while time.monotonic() < deadline:
                 assert [bool(each["worker"]) for each in running(host)] == [True, True]
                 time.sleep(0.1)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an offline host can't know of a later tag"
-)
-def test_a_pin_does_not_stand_for_a_tag_that_was_made_while_its_host_was_off(cluster):
-    host = cluster.host
-    pinned = publish(cluster, numbers(1))
-    host.run("fetch", SUM, "--pin=eod")
-    host.stop()
-    publish(cluster, numbers(1, seed=1))
-    cluster.run("tag", "eod", "t")
-    cluster.origin.stop()
-    host.start()
-    assert host.query(SUM, at="eod").get("versions") != {"t": pinned}
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no disk is left that knew of the version"
-)
-def test_a_host_that_lost_its_folder_refuses_origins_that_went_back(cluster, tmp_path):
-    host, origin = cluster.host, cluster.origin
-    publish(cluster, numbers(1))
-    origin.stop()
-    copy = shutil.copytree(origin.data, tmp_path / "copy")
-    origin.start()
-    publish(cluster, numbers(1, seed=1))
-    host.rows(SUM)
-    host.destroy()
-    origin.destroy()
-    shutil.copytree(copy, origin.data)
-    origin.start()
-    host.start()
-    assert "refused" in host.query(SUM)
 
 
 @pytest.mark.xfail(

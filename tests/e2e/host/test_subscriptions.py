@@ -222,3 +222,15 @@ def test_a_merge_and_a_compaction_are_no_correction(make_cluster, tmp_path):
         lacuna.connect(cluster.host.config).subscribe("FROM t", new_rows=True, after=start)
     )
     assert (update.correction, ids_of(update)) == (False, list(range(20, 2 * (2 + MERGED_AT))))
+
+
+@pytest.mark.parametrize("means", ["--replace=a.parquet", "--upsert-by=id"])
+def test_a_whole_answer_is_a_correction_if_rows_were_replaced_by_equal_ones(shared_cluster, means):
+    table = f"t{uuid.uuid4().hex}"
+    add(shared_cluster, 1, 2, table=table, name="a.parquet")
+    updates = lacuna.connect(shared_cluster.host.config).subscribe(f"FROM {table} ORDER BY id")
+    assert ids_of(next(updates)) == [1, 2]
+    name = "a.parquet" if "replace" in means else "b.parquet"
+    add(shared_cluster, 2, 1, table=table, flags=[means], name=name)
+    update = next(updates)
+    assert (update.correction, ids_of(update)) == (True, [1, 2])

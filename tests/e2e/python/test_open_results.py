@@ -1,12 +1,8 @@
 """Known bugs of results and subscriptions. Each test asks for what should happen."""
 
-import csv
-import subprocess
-
 import pytest
 
 import lacuna
-from support.hosts import started
 from support.publishing import write
 
 
@@ -27,19 +23,6 @@ def test_a_dataset_outlasts_its_versions_expiry(cluster, tmp_path):
     cluster.publish("t", write(tmp_path / "b.parquet", x=[3]), "--replace-all")
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
     assert dataset.to_table()["x"].to_pylist() == [1, 2]
-
-
-@open_bug("nobody is left to write a mark")
-def test_what_a_pipe_has_when_all_its_writers_die_is_no_whole_csv(shared_cluster):
-    command = ("query", "FROM range(1_000_000_000)", "--format=csv")
-    with started(shared_cluster.host, *command, stdout=subprocess.PIPE) as query:
-        arrived = query.stdout.read(1000)
-        query.kill()
-    try:
-        rows = list(csv.reader(arrived.decode().splitlines(), strict=True))
-    except (csv.Error, UnicodeDecodeError):
-        rows = None
-    assert rows is None
 
 
 @open_bug("joining the chunks would copy them")

@@ -1,0 +1,89 @@
+"""What docs/limits.md says of cases that a host can't tell apart. journal/limits-of-hosts.md says why."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from harness.program import wait_until
+from support.hosts import SUM, numbers, publish, started, sum_of
+
+
+def test_an_offline_host_answers_a_name_from_its_pin_until_it_hears_of_the_tag(cluster):
+    host = cluster.host
+    pinned = publish(cluster, numbers(1))
+    host.run("fetch", SUM, "--pin=eod")
+    host.stop()
+    tagged = publish(cluster, numbers(1, seed=1))
+    cluster.run("tag", "eod", "t")
+    cluster.origin.stop()
+    host.start()
+    reply = host.query(SUM, at="eod")
+    assert (reply["versions"], reply["rows"]) == ({"t": pinned}, sum_of(numbers(1)))
+    cluster.origin.start()
+    host.restart()
+    query = ("query", SUM, "--at=eod")
+    wait_until(lambda: "'eod' is a tag of" in host.run(*query, check=False).stderr, "the refusal")
+    host.run("unpin", "eod")
+    assert host.query(SUM, at="eod")["versions"] == {"t": tagged}
+
+
+@pytest.mark.parametrize("keeps_floor", [False, True])
+def test_an_emptied_host_knows_that_origins_went_back_only_by_its_floor(
+    cluster, tmp_path, keeps_floor
+):
+    host, origin = cluster.host, cluster.origin
+    older = publish(cluster, numbers(1))
+    origin.stop()
+    copy = shutil.copytree(origin.data, tmp_path / "copy")
+    origin.start()
+    publish(cluster, numbers(1, seed=1))
+    host.rows(SUM)
+    host.stop()
+    for path in host.data.iterdir():
+        if not (keeps_floor and path.name in ("floor.a", "floor.b")):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    origin.destroy()
+    shutil.copytree(copy, origin.data)
+    origin.start()
+    host.start()
+    reply = host.query(SUM)
+    if keeps_floor:
+        assert reply["refused"] == "stale"
+    else:
+        assert (reply["versions"], reply["rows"]) == ({"t": older}, sum_of(numbers(1)))
+
+
+def test_only_the_exit_status_tells_of_csv_in_a_pipe_whose_writers_all_died(shared_cluster):
+    command = ("query", "FROM range(1_000_000_000)", "--format=csv")
+    with started(shared_cluster.host, *command, stdout=subprocess.PIPE) as query:
+        arrived = query.stdout.read(1000)
+        query.send_signal(signal.SIGSTOP)
+        for task in Path(f"/proc/{query.pid}/task").iterdir():
+            for helper in (task / "children").read_text().split():
+                os.kill(int(helper), signal.SIGKILL)
+        query.kill()
+        arrived += query.stdout.read()
+        assert query.wait() == -signal.SIGKILL
+    header, *rows, _perhaps_cut = arrived.decode().split("\n")
+    assert (header, rows) == ("range", [str(n) for n in range(len(rows))])
+
+
+@pytest.mark.release_only
+def test_a_spilled_frame_differs_only_in_the_last_digits_of_floats(make_cluster):
+    cluster = make_cluster(threads=1, reuse=False)
+    ids = np.arange(6_000_000)
+    publish(cluster, pa.table({"id": ids * 7919 % len(ids), "x": ids % 9973 / 7}))
+    sums = "id, sum(x) OVER w AS floats, sum(x::DECIMAL(18, 6)) OVER w AS decimals"
+    sql = f"""SELECT {sums} FROM t WINDOW w AS (PARTITION BY id % 50 ORDER BY id ROWS 99 PRECEDING)
+        QUALIFY id % 6007 = 0 ORDER BY id"""
+    roomy = cluster.host.arrow(sql)
+    cluster.host.restart(memory_limit="300M")
+    spilled = cluster.host.arrow(sql)
+    assert spilled.drop("floats") == roomy.drop("floats")
+    assert spilled["floats"].to_numpy() == pytest.approx(roomy["floats"].to_numpy(), rel=1e-13)
