@@ -153,10 +153,12 @@ class Writer {
   bool StillFits(const Path& folder, const net::CertificateRequest& request) const {
     const auto present = net::ReadCertificate(folder / "cert.pem");
     const auto serials = unrevoked_.find(request.identity.name);
+    const auto loaded =
+        net::TlsContext::Load({folder / "ca.pem", folder / "cert.pem", folder / "key.pem"});
     return present.ok() && present->identity == request.identity &&
            present->addresses == request.addresses && serials != unrevoked_.end() &&
-           serials->second.contains(present->serial) &&
-           net::TlsContext::Load({folder / "ca.pem", folder / "cert.pem", folder / "key.pem"}).ok();
+           serials->second.contains(present->serial) && loaded.ok() &&
+           (*loaded)->expires() > std::chrono::system_clock::now();
   }
 
   const net::Authority& authority_;

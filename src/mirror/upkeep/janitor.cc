@@ -22,7 +22,6 @@ constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
 constexpr uint64_t kUnusedVersionsMax = 64;
 // Or for this many turns of tidying, if that is longer. A live table has 64 versions in a second.
 constexpr int kUnusedTidiesMax = 30;
-constexpr uint64_t kFilesMin = 1024;
 
 }  // namespace
 
@@ -37,7 +36,7 @@ Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, PinnedC
       recorder_(recorder),
       budget_(budget),
       heat_due_(After(kHeatSaveInterval)) {
-  files_max_ = std::min(options.files_max, std::max(kFilesMin, presence.totals().files));
+  files_max_ = std::min(options.files_max, presence.totals().files);
   if (options.tidy_interval > Duration::zero()) {
     thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
   }

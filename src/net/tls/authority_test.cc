@@ -127,6 +127,16 @@ TEST_F(AuthorityTest, ExpiryEndsOpenConnections) {
   HttpClient client({.tls = *TlsContext::Load(*files)});
   ASSERT_OK(client.Call(AddressOf(*server_), {}));
   EXPECT_TRUE(Eventually([&] { return !client.Call(AddressOf(*server_), {}).ok(); }));
+  // A host still starts, for the sake of its pins, but nobody accepts it.
+  HttpClient restarted({.tls = TlsContext::Load(*files).value()});
+  EXPECT_FALSE(restarted.Call(AddressOf(*server_), {}).ok());
+}
+
+TEST_F(AuthorityTest, OnlyAHostStartsWithAnExpiredCertificate) {
+  const auto files = issuer_.authority().Issue(
+      {.identity = {.role = Role::kPublisher, .name = "late"}, .lifetime = 1s},
+      issuer_.BundleOf("late"));
+  EXPECT_TRUE(Eventually([&] { return !TlsContext::Load(*files).ok(); }));
   EXPECT_NE(TlsContext::Load(*files).error().message.find("expired"), std::string::npos);
 }
 

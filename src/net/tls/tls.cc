@@ -45,19 +45,38 @@ void Configure(SSL_CTX* context) {
   SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
 }
 
-// Finds at start what would otherwise fail every handshake with a vaguer message.
-Status CheckOwnCertificate(SSL_CTX* context, X509* certificate, const TlsFiles& files) {
+// Returns an X509_V_ code.
+int Verify(SSL_CTX* context, X509* certificate, uint64_t flags) {
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
   X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), certificate, nullptr);
-  if (X509_verify_cert(check.get()) == 1) return {};
+  X509_STORE_CTX_set_flags(check.get(), flags);
+  if (X509_verify_cert(check.get()) == 1) return X509_V_OK;
   ERR_clear_error();
-  return Fail(Code::kDenied, Reason::kBadCredentials,
-              "{} is not valid under the authority {}: {}; issue it again with `lacuna cert issue`",
-              files.cert.string(), files.ca.string(),
-              X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  const int code = X509_STORE_CTX_get_error(check.get());
+  return code == X509_V_OK ? X509_V_ERR_UNSPECIFIED : code;
 }
 
-Result<Credentials> ReadCredentials(const TlsFiles& files) {
+// Finds at start what would otherwise fail every handshake with a vaguer message.
+Status CheckOwnCertificate(SSL_CTX* context, X509* certificate, const TlsFiles& files,
+                           bool may_have_expired) {
+  const int code = Verify(context, certificate, 0);
+  if (code == X509_V_OK) return {};
+  if (code == X509_V_ERR_CERT_HAS_EXPIRED && may_have_expired &&
+      Verify(context, certificate, X509_V_FLAG_NO_CHECK_TIME) == X509_V_OK) {
+    spdlog::warn(
+        "{} or its authority has expired, so no origin or peer will accept it, and only what this "
+        "host holds can be read; renew it with `lacuna cert renew`",
+        files.cert.string());
+    return {};
+  }
+  return Fail(Code::kDenied, Reason::kBadCredentials,
+              "{} is not valid under the authority {}: {}; issue it again with `lacuna cert issue`",
+              files.cert.string(), files.ca.string(), X509_verify_cert_error_string(code));
+}
+
+// A host answers its pins with no other node, so it may start with a certificate that has expired.
+// But such a certificate never replaces one that is in use.
+Result<Credentials> ReadCredentials(const TlsFiles& files, bool at_start) {
   Credentials read;
   LACUNA_ASSIGN(read.authorities, ReadCertificates(files.ca));
   LACUNA_ASSIGN(const auto own, ReadCertificates(files.cert));
@@ -75,7 +94,8 @@ Result<Credentials> ReadCredentials(const TlsFiles& files) {
   for (const CertificatePtr& authority : read.authorities) {
     X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get());
   }
-  LACUNA_TRY(CheckOwnCertificate(context, certificate, files));
+  LACUNA_TRY(CheckOwnCertificate(context, certificate, files,
+                                 at_start && read.identity.role == Role::kHost));
   if (SSL_CTX_use_cert_and_key(context, certificate, key.get(), nullptr, 1) != 1) {
     ERR_clear_error();
     return Fail(Code::kInvalid, Reason::kBadCredentials,
@@ -166,7 +186,7 @@ class TlsContext::Impl {
   Status LoadLocked() LACUNA_REQUIRES(mutex_) {
     fingerprint_ = CurrentFingerprint();
     next_refresh_ = After(kRefreshInterval);
-    Result<Credentials> read = ReadCredentials(files_);
+    Result<Credentials> read = ReadCredentials(files_, /*at_start=*/!credentials_.context);
     const Status credentials = read.status();
     if (read.ok()) credentials_ = *std::move(read);
     const Status revocations = LoadRevocations(revocation_file_);

@@ -3,10 +3,12 @@
 import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 
 from harness.host_client import HostConnection
+from harness.program import wait_until
 from support.hosts import SUM, numbers, publish, sum_of
 from support.loop_disks import BLOCK, BLOCKS, Disk, shell
 from support.publishing import write
@@ -48,6 +50,37 @@ def test_small_files_do_not_take_every_inode(cluster, tmp_path, make_disk):
     for first in range(0, files, step):
         sql = f"SELECT sum(x)::INT FROM t WHERE n >= {first} AND n < {first + step}"
         assert host.rows(sql) == [[2 * step]]
+
+
+def test_a_host_that_starts_with_few_free_inodes_leaves_some(cluster, tmp_path, make_disk):
+    host, files, step = cluster.host, 300, 10
+    for n in range(files):
+        write(tmp_path / "t" / f"{n:04}.parquet", n=[n, n], x=[0, 2])
+    cluster.publish("t", tmp_path / "t")
+    make_disk(BLOCK * BLOCKS, "mkfs.ext4", "-q", "-b", BLOCK, "-N", 2048)
+    for n in range(os.statvfs(host.data).f_ffree - 150):
+        (host.data / "lost+found" / str(n)).touch()
+    host.start()
+    for first in range(0, files, step):
+        sql = f"SELECT sum(x)::INT FROM t WHERE n >= {first} AND n < {first + step}"
+        assert host.rows(sql) == [[2 * step]]
+    assert os.statvfs(host.data).f_ffree > 0
+
+
+def test_a_log_on_a_frozen_disk_holds_up_no_refusal(cluster, tmp_path):
+    host = cluster.host
+    cluster.publish("t", write(tmp_path / "t.parquet", x=[1, 2]))
+    host.stop()
+    logs = SimpleNamespace(data=tmp_path / "logs", destroy=lambda: None, kill=host.kill)
+    with contextlib.ExitStack() as stack:
+        disk = Disk(logs, tmp_path / "disk", stack, BLOCK * BLOCKS, "mkfs.ext4", "-q")
+        with (logs.data / "log").open("ab") as log:
+            host.start(stdout=log, stderr=log)
+        with ThreadPoolExecutor() as pool, disk.frozen():
+            for _ in range(3):
+                reply = pool.submit(host.query, "FROM t", "--fetch-limit=1").result(60)
+                assert reply["reason"] == "fetch_limit"
+        wait_until(lambda: (logs.data / "log").read_text().count("fetch_limit") == 3, "the lines")
 
 
 @pytest.mark.parametrize("name", ["floor.a", "pins.b", "presence.db"])
