@@ -1,14 +1,9 @@
 """One command lets every host go back with the origins, once."""
 
-import contextlib
-import json
-import os
-import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.host_client import HostConnection
-from harness.program import wait_until
 from support.joint_commits import commit_together
 from support.publishing import heads, values, write
 from support.tiers import keep_disks, lose_tier, replace_catalog, start_all, wait_for_head
@@ -80,20 +75,11 @@ def test_a_loss_after_that_is_refused_again(cluster, append, tmp_path):
 
 def outlasting_query(cluster, table, put_back, who, accepted):
     """The versions of a query of `table` that runs while the origins go back, and the host accepts
-    their history of the table `accepted`."""
+    their history of the table `accepted`. It has had its head check by then."""
     host = cluster.host
-    sql = f"FROM {table} WHERE x + (SELECT min(hash(i)) % 2 FROM range(600_000_000) r(i)) > 0"
-
-    def workers_at_work():
-        with contextlib.closing(HostConnection(host.socket)) as link:
-            running = link.call("/v1/ps", {})["running"]
-        return [query["worker"] for query in running if query["time"]["engine"] > 0.5]
-
-    with contextlib.closing(HostConnection(host.socket)) as slow:
-        slow.request("POST", "/v1/query", json.dumps({"sql": sql}).encode())
-        wait_until(workers_at_work, "the query to run")
-        (worker,) = workers_at_work()
-        os.kill(worker, signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool, host.controls.holding("before_release") as await_arrival:
+        slow = pool.submit(host.query, f"FROM {table}")
+        await_arrival()
         put_back()
         start_all(cluster.origins)
         if who == "operator":
@@ -101,17 +87,15 @@ def outlasting_query(cluster, table, put_back, who, accepted):
         else:
             host.run("accept-history", accepted)
         assert values(cluster, accepted) == [1]
-        os.kill(worker, signal.SIGCONT)
-        return json.load(slow.getresponse())["versions"]
+    return slow.result()["versions"]
 
 
-@pytest.mark.release_only
 @pytest.mark.parametrize("who", ["operator", "user"])
 @pytest.mark.parametrize("floor", ["on the lost version", "below it"])
 def test_a_query_from_before_does_not_bring_the_discarded_history_back(
     make_cluster, append, who, floor
 ):
-    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    cluster = make_cluster(controls=True, follow=False, reuse=False)
     first = append(cluster, "t", 1)
     put_back = keep_disks(cluster.origins)
     assert values(cluster, "t") == [1]
@@ -121,10 +105,9 @@ def test_a_query_from_before_does_not_bring_the_discarded_history_back(
     assert values(cluster, "t") == [1]
 
 
-@pytest.mark.release_only
 @pytest.mark.parametrize("who", ["operator", "user"])
 def test_nor_does_a_query_of_a_table_that_was_committed_with_it(make_cluster, tmp_path, who):
-    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    cluster = make_cluster(controls=True, follow=False, reuse=False)
     commit_together(cluster, tmp_path, 1)
     first = heads(cluster)["a"]
     put_back = keep_disks(cluster.origins)

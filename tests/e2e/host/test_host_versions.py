@@ -97,7 +97,7 @@ def call(host, path, **keys):
 
 
 def test_a_first_watch_beside_a_newer_answer_lets_no_older_one_out(make_cluster):
-    cluster = make_cluster(follow=False)
+    cluster = make_cluster(clock=True, follow=False)
     host, asked, answered = cluster.host, threading.Event(), threading.Event()
     publish(cluster, numbers())
 
@@ -113,11 +113,12 @@ def test_a_first_watch_beside_a_newer_answer_lets_no_older_one_out(make_cluster)
         wait_until(lambda: "ranges" in relay.calls, "the fill")
         second = publish(cluster, numbers(start=1_000_000))
         relay.spoil["heads"] = keep_the_first
-        watch = pool.submit(call, host, "watch", table="t", wait_seconds=0)
-        assert asked.wait(30)
-        assert host.query(COUNT)["versions"] == {"t": second}
-        answered.set()
-        watch.result()
+        with host.controls.clock_at(0):  # Or the host might give up on the watch's reply.
+            watch = pool.submit(call, host, "watch", table="t", wait_seconds=0)
+            assert asked.wait(30)
+            assert host.query(COUNT)["versions"] == {"t": second}
+            answered.set()
+            watch.result()
         relay.resume()
         assert slow.result()["versions"] == {"t": second}
 
@@ -209,13 +210,18 @@ def test_releases_stay_in_order_while_publishes_race_with_queries(cluster):
         assert answer["rows"] == sum_of(*[numbers(1)] * version)
 
 
-def test_a_reply_after_four_seconds_is_used_for_all_tables_together(cluster):
+def test_a_reply_after_four_seconds_is_used_for_all_tables_together(make_cluster):
+    cluster = make_cluster(clock=True)
     tokens = {table: publish(cluster, numbers(1), table=table) for table in "tuv"}
-    with relay_for(cluster) as relay, ThreadPoolExecutor() as pool:
+    with (
+        relay_for(cluster) as relay,
+        ThreadPoolExecutor() as pool,
+        cluster.host.controls.clock_at(0),
+    ):
         relay.hold("heads")
         slow = pool.submit(cluster.host.query, "SELECT count(*) FROM t, u, v WHERE t.id < 0")
         assert relay.holding.wait(30)
-        time.sleep(4)
+        cluster.host.controls.let_pass(4)
         assert relay.calls.count("heads") == 1
         assert relay.calls.count("heads again") <= 1  # On a new connection.
         relay.resume()

@@ -2,12 +2,11 @@
 
 import contextlib
 import json
-import os
 import shutil
-import signal
 import sqlite3
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -18,6 +17,7 @@ from harness.program import run, wait_until
 from harness.tier import blob_paths
 from support.hosts import CHUNK_BYTES, GROUP_ROWS, SUM, numbers, publish, refusal, sum_of
 from support.publishing import write
+from support.workers import running
 
 
 @contextlib.contextmanager
@@ -44,6 +44,19 @@ def commit(cluster, folder, value):
     return cluster.run("commit", *lists).stdout.split()
 
 
+def through_a_pause(cluster, call):
+    """The result of a call to the host, for whose first 1.5 s the origin is paused. That is by the
+    host's clock, so a stall of this test can't make the host give up."""
+    host = cluster.host
+    with ThreadPoolExecutor() as pool, host.controls.clock_at(0):
+        cluster.origin.pause()
+        slow = pool.submit(call)
+        wait_until(lambda: slow.done() or running(host), "the call")
+        host.controls.let_pass(1.5)
+        cluster.origin.resume()
+        return slow.result()
+
+
 def put_back(origin, copy):
     origin.destroy()
     shutil.copytree(copy, origin.data)
@@ -65,7 +78,8 @@ def test_a_pin_named_like_a_tag_gets_its_version_through_a_short_silence(cluster
 
 
 @pytest.mark.release_only
-def test_a_number_means_what_a_slow_origin_says(cluster, tmp_path):
+def test_a_number_means_what_a_slow_origin_says(make_cluster, tmp_path):
+    cluster = make_cluster(clock=True)
     host, origin = cluster.host, cluster.origin
     publish(cluster, numbers(1))
     copy = copy_of(origin, tmp_path / "copy")
@@ -73,9 +87,7 @@ def test_a_number_means_what_a_slow_origin_says(cluster, tmp_path):
     assert host.query(SUM, at="t@2")["versions"] == {"t": lost}
     put_back(origin, copy)
     second = publish(cluster, numbers(1, seed=2))
-    origin.pause()
-    with later(1.5, origin.resume):
-        assert host.query(SUM, at="t@2")["versions"] == {"t": second}
+    assert through_a_pause(cluster, lambda: host.query(SUM, at="t@2"))["versions"] == {"t": second}
 
 
 def test_a_pin_gets_no_name_that_reads_as_a_version(cluster):
@@ -127,22 +139,19 @@ def test_an_acceptance_covers_no_loss_of_a_later_commit(cluster, tmp_path, by_ha
 @pytest.mark.release_only
 @pytest.mark.parametrize("form", ["json", "csv", "arrow"])
 def test_an_answer_that_is_overtaken_before_its_first_byte_runs_again(make_cluster, form):
-    cluster = make_cluster(threads=1, follow=False, reuse=False)
+    cluster = make_cluster(controls=True, threads=1, follow=False, reuse=False)
     host = cluster.host
     first = publish(cluster, numbers(40))
     # A few rows come at once, and the last takes a while.
     last = "SELECT min(hash(i)) % 2 FROM range(300_000_000) r(i)"
     sql = f"SELECT id FROM t WHERE id < 3000 UNION ALL {last}"
     with contextlib.closing(HostConnection(host.socket)) as slow:
-        slow.request("POST", "/v1/query", json.dumps({"sql": sql, "format": form}).encode())
-        with contextlib.closing(HostConnection(host.socket)) as link:
-            floors = lambda: [each["floor"] for each in link.call("/v1/status")["tables"]]  # noqa: E731
-            wait_until(lambda: floors() == [first], "its release")
-            (query,) = link.call("/v1/ps", {})["running"]
-        os.kill(query["worker"], signal.SIGSTOP)
-        second = publish(cluster, numbers(1, start=10**6))
-        assert host.query(SUM)["versions"] == {"t": second}
-        os.kill(query["worker"], signal.SIGCONT)
+        with host.controls.holding("after_release") as await_arrival:
+            slow.request("POST", "/v1/query", json.dumps({"sql": sql, "format": form}).encode())
+            await_arrival()
+            assert [each["floor"] for each in host.status()["tables"]] == [first]
+            second = publish(cluster, numbers(1, start=10**6))
+            assert host.query(SUM)["versions"] == {"t": second}
         assert json.loads(slow.getresponse().headers["Lacuna-Versions"]) == {"t": second}
 
 
@@ -397,13 +406,13 @@ def test_a_tag_that_outlasted_a_loss_is_learnt_again(cluster, tmp_path):
     assert knows_offline(cluster, "eod") == "origins_unreachable"
 
 
-def test_a_tag_means_what_a_slow_origin_says(cluster, tmp_path):
+def test_a_tag_means_what_a_slow_origin_says(make_cluster, tmp_path):
+    cluster = make_cluster(clock=True)
     tag_a_version_that_is_then_lost(cluster, tmp_path)
     token = publish(cluster, numbers(1, seed=2))
     cluster.run("tag", "eod", "t")
-    os.kill(cluster.origin.pid, signal.SIGSTOP)
-    with later(1.5, lambda: os.kill(cluster.origin.pid, signal.SIGCONT)):
-        assert cluster.host.query(SUM, at="eod")["versions"] == {"t": token}
+    reply = through_a_pause(cluster, lambda: cluster.host.query(SUM, at="eod"))
+    assert reply["versions"] == {"t": token}
 
 
 def test_a_host_that_is_shut_out_answers_the_tag_of_a_pin(cluster):
