@@ -77,6 +77,14 @@ void Advance(Duration by) {
   advanced = advanced.load() + by;
 }
 
+SlowMotion::SlowMotion(int times) {
+  LACUNA_CHECK(!IsOn() && times >= 1);
+  TurnOn();
+  SetRate(1.0 / times);
+}
+
+SlowMotion::~SlowMotion() { is_on = false; }
+
 Deadline SteadyNow() {
   if (!IsOn()) return RealSteadyNow();
   const MutexLock lock(pace_mutex);

@@ -13,7 +13,7 @@
 
 namespace lacuna::test_clock {
 
-// Call it before the process starts a thread. The others may be called only after it.
+// SetRate() and Advance() may be called only after it. A wait that has begun keeps real time.
 void TurnOn();
 bool IsOn();
 
@@ -22,5 +22,15 @@ bool IsOn();
 void SetRate(double rate);
 // Moves `Clock`, the wall clock and the time since boot ahead together, as if that time had passed.
 void Advance(Duration by);
+
+// For a unit test whose mocks all keep time by `Clock`. While it exists, a stall of the machine
+// looks so many times shorter to them. Then the clock jumps ahead to real time.
+class SlowMotion {
+ public:
+  explicit SlowMotion(int times);
+  SlowMotion(const SlowMotion&) = delete;
+  SlowMotion& operator=(const SlowMotion&) = delete;
+  ~SlowMotion();
+};
 
 }  // namespace lacuna::test_clock

@@ -130,11 +130,14 @@ def test_it_uses_what_pins_leave_and_one_row_group_must_fit(make_cluster):
 @pytest.mark.parametrize("threads", [2, 8])
 def test_a_series_of_many_scans_does_not_wait_for_its_own_room(make_cluster, threads):
     """A first fill for each scan would pass the budget."""
-    cluster = make_cluster(disk_budget=20 * CHUNK_BYTES, threads=threads, reuse=False, follow=False)
+    settings = {"disk_budget": 20 * CHUNK_BYTES, "reuse": False, "follow": False}
+    cluster = make_cluster(clock=True, threads=threads, **settings)
     parts = [numbers(groups=4, start=i * 1_000_000, seed=i) for i in range(24)]
     for i, part in enumerate(parts):
         publish(cluster, part, table=f"t{i}")
     scans = (f"SELECT {i} AS part, sum(a) FROM t{i}" for i in range(len(parts)))
+    if threads == 2:  # A real wait for its own room still ends in a takeover, and a stall does not.
+        cluster.host.controls.set_rate(0.2)
     rows = cluster.host.rows(" UNION ALL ".join(scans))
     assert sorted(rows) == [[i, *sum_of(part)[0][:1]] for i, part in enumerate(parts)]
     # A query takes room from its own fills only once they have been idle for seconds.
