@@ -131,6 +131,13 @@ std::optional<size_t> MemoryPlan::Victim(uint64_t fixed_bytes,
   // Of those that are being run again, the oldest is spared, so that each ends in turn.
   if (!victim) victim = Youngest(occupants, [&](auto& it) { return large(it) && !it.answering; });
   if (!victim) victim = Largest(occupants, [&](auto& it) { return large(it) && it.stalled; });
+  // Allowance() has let a large answer count on the memory of small queries that can be run again.
+  const auto can_run_again = [](const Occupant& it) { return !it.answering && !it.alone; };
+  uint64_t kept = total;
+  for (const Occupant& occupant : occupants) kept -= can_run_again(occupant) ? occupant.bytes : 0;
+  if (!victim && kept <= kill_bytes() && std::ranges::any_of(occupants, large)) {
+    victim = Largest(occupants, can_run_again);
+  }
   if (!victim) victim = Largest(occupants, large);
   // With only a few small occupants, it is the daemon that has the memory.
   if (victim || occupants.size() <= kOccupantsAlwaysAdmitted) return victim;

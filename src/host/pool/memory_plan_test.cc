@@ -27,6 +27,15 @@ TEST(MemoryPlan, TheVictimIsWhoeverLosesLeast) {
   EXPECT_EQ(plan.Victim(kFixed, Occupants(101, small)), 0U);
 }
 
+TEST(MemoryPlan, AnAnswerWithinItsAllowanceIsNotCutForSmallQueriesThatCanRunAgain) {
+  const MemoryPlan plan(kLimit);
+  Occupants occupants = {{950 * kMb, true}, {20 * kMb}, {40 * kMb}};
+  EXPECT_GE(plan.Allowance(kFixed, occupants, 0), occupants[0].bytes);
+  EXPECT_EQ(plan.Victim(kFixed, occupants), 2U);
+  occupants[0].bytes = 1001 * kMb;  // Ending the others would not make room for this.
+  EXPECT_EQ(plan.Victim(kFixed, occupants), 0U);
+}
+
 TEST(MemoryPlan, OfTwoThatAreRunAgainTheLaterIsKilled) {
   const Occupant report{.bytes = 700 * kMb, .alone = true, .age = std::chrono::seconds(66)};
   const Occupant board{.bytes = 400 * kMb, .alone = true, .age = std::chrono::seconds(1)};
