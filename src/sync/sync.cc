@@ -193,9 +193,12 @@ class Attempt {
       LACUNA_ASSIGN(const auto means, publish::MeansOf(table_, asked, publish::Means::kMark));
       if (means == publish::Means::kMark) lost_.AllowMarks();
     }
-    const bool files_serve = target_.lineage ? target_.lineage->files_serve
-                                             : HasSameFolders() && !MayHaveMisreadFolder();
-    if (!target_.lineage && tags_differ_) difference_.RenewNotesWithoutTimes(target_.files);
+    if (!target_.lineage) difference_.RenewNotesWithoutTimes(target_.files);
+    // Such notes went by ETags alone, which prove nothing if all objects have the same one.
+    const bool notes_hold = tags_differ_ || !difference_.has_renewed_notes();
+    const bool files_serve = target_.lineage
+                                 ? target_.lineage->files_serve
+                                 : notes_hold && HasSameFolders() && !MayHaveMisreadFolder();
     const auto may_stay = std::span(target_.files).first(files_serve ? target_.files.size() : 0);
     LACUNA_ASSIGN(auto losses, lost_.Survey(table_, root_.tree, difference_, may_stay));
     auto inputs = difference_.Compare(std::move(target_.files), std::move(losses), files_serve,

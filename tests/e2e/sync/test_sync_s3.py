@@ -459,3 +459,11 @@ def test_archived_commits_before_a_checkpoint_count_as_deleted(bucket, sync, tmp
     bucket.objects = {f"t/{path.relative_to(tmp_path)}": path.read_bytes() for path in files}
     bucket.change = archived
     assert sync() == [0, 1, 2, 3]
+
+
+def test_a_correction_that_a_note_without_a_time_hid_is_found(bucket, sync):
+    bucket.tag = lambda key: '"0"'
+    assert sync() == list(range(8))
+    bucket.objects["t/7.parquet"] = parquet(x=[9])
+    with_times(bucket)
+    assert sync() == [*range(7), 9]
