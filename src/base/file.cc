@@ -52,21 +52,20 @@ Status FileSystem::WriteFile(const Path& path, std::string_view bytes) {
 }
 
 Error SystemError(int error_number, std::string_view verb, const Path& path) {
-  const auto fail = [&](Code code, Reason::Known reason) {
-    return Fail(code, reason, "can't {} {}: {}", verb, path.string(),
-                std::generic_category().message(error_number));
+  const auto fail = [&](Code code, Reason::Known reason, std::string_view advice = "") {
+    return Fail(code, reason, "can't {} {}: {}{}", verb, path.string(),
+                std::generic_category().message(error_number), advice);
   };
   switch (error_number) {
     case ENOSPC:
-    case EDQUOT:
       return fail(Code::kNoSpace, Reason::kDiskFull);
-    case EFBIG: {
-      Error error = fail(Code::kIo, Reason::kDiskError);
-      error.message +=
-          "; raise the process's limit on file size (ulimit -f), or use a file system that takes "
-          "larger files";
-      return error;
-    }
+    case EDQUOT:
+      return fail(Code::kNoSpace, Reason::kDiskFull,
+                  "; free space or raise the quota, and give a host a disk_budget that fits in it");
+    case EFBIG:
+      return fail(Code::kIo, Reason::kDiskError,
+                  "; raise the process's limit on file size (ulimit -f), or use a file system that "
+                  "takes larger files");
     case ENOENT:
       return fail(Code::kNotFound, Reason::kNoSuchFile);
     case EACCES:

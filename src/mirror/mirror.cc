@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "mirror/parts.h"
 #include "mirror/seated_admission.h"
+#include "mirror/upkeep/disk_room.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -35,8 +36,7 @@ Result<std::unique_ptr<File>> LockFolder(FileSystem& file_system, const Path& fo
 }
 
 Result<uint64_t> ChooseBudget(FileSystem& file_system, const Options& options, const Totals& held) {
-  LACUNA_ASSIGN(const DiskSpace space, file_system.Space(options.folder));
-  const uint64_t room = space.free_bytes + held.allocated_bytes;
+  LACUNA_ASSIGN(const uint64_t room, RoomOnDisk(file_system, options.folder, held.allocated_bytes));
   if (!options.budget_bytes) return room / 2;
   if (*options.budget_bytes > room) {
     spdlog::warn(

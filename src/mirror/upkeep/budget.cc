@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/text.h"
+#include "mirror/upkeep/disk_room.h"
 
 namespace lacuna::mirror {
 namespace {
@@ -82,9 +83,10 @@ uint64_t Budget::RoomForDerived() const {
 }
 
 void Budget::GrowDefault() {
-  const Result<DiskSpace> space = disk_.file_system.Space(disk_.folder.parent_path());
-  if (!space.ok()) return;
-  const uint64_t half = (space->free_bytes + presence_.totals().allocated_bytes) / 2;
+  const Result<uint64_t> room =
+      RoomOnDisk(disk_.file_system, disk_.folder.parent_path(), presence_.totals().allocated_bytes);
+  if (!room.ok()) return;
+  const uint64_t half = *room / 2;
   // It never shrinks, so that another program's use of the disk evicts nothing.
   if (half > bytes_) bytes_ = half;
 }

@@ -9,7 +9,7 @@ import pytest
 
 from harness.host_client import HostConnection
 from harness.program import wait_until
-from support.hosts import SUM, numbers, publish, sum_of
+from support.hosts import CHUNK_BYTES, SUM, numbers, publish, sum_of
 from support.loop_disks import BLOCK, BLOCKS, Disk, shell
 from support.publishing import write
 
@@ -38,6 +38,21 @@ def test_a_pin_is_read_on_a_btrfs_that_others_have_filled(cluster, tmp_path, mak
             os.fsync(file.fileno())
     host.start()
     assert host.rows("FROM t", at="week") == [[1], [2]]
+
+
+def test_the_default_budget_fits_in_a_quota(cluster, make_disk):
+    host, tables = cluster.host, {f"t{n}": numbers(40, seed=n) for n in range(12)}
+    for name, rows in tables.items():
+        publish(cluster, rows, table=name)
+    quota = 6 * 40 * CHUNK_BYTES
+    make_disk("1G", "mkfs.btrfs", "-q")
+    shell("btrfs", "quota", "enable", host.data)
+    shell("btrfs", "qgroup", "limit", quota, host.data)
+    host.configure(disk_budget=None)
+    host.start()
+    for name, rows in tables.items():
+        assert host.rows(f"SELECT sum(a), count(*) FROM {name}") == sum_of(rows)
+    assert host.status()["disk_budget"] <= quota / 2
 
 
 def test_small_files_do_not_take_every_inode(cluster, tmp_path, make_disk):
