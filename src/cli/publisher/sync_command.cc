@@ -1,4 +1,7 @@
 // `sync`.
+#include <unistd.h>
+
+#include <cerrno>
 #include <charconv>
 #include <csignal>
 #include <cstdlib>
@@ -56,7 +59,11 @@ Status Watch(PublisherSession& session, sync::Store& store, const std::string& u
              const SyncArguments& arguments) {
   // A sync may be cut off anywhere, and the next one resumes it.
   // A handler, since the session has threads already, and any of them may be given the signal.
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { std::_Exit(0); });
+  // Some file systems report a failed write of the printed tokens only when the file is closed.
+  const auto end = [](int) {
+    std::_Exit(close(STDOUT_FILENO) == 0 || errno == EBADF ? 0 : kExitError);
+  };
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, end);
   Mutex mutex;
   std::set<std::string> told;
   publish::Workspace workspace = session.workspace();

@@ -8,11 +8,11 @@
 #include <utility>
 
 #include "base/text.h"
-#include "format/column_zones.h"
 #include "format/columns/widening.h"
 #include "format/live.h"
 #include "publish/columns/passed_names.h"
 #include "publish/command/append.h"
+#include "publish/command/new_zones.h"
 
 namespace lacuna::publish {
 namespace {
@@ -52,18 +52,6 @@ bool FitsAnyValues(const format::Root& root, const StagedFile& file) {
     const format::Column* const column = ColumnTaking(root.columns, given.name);
     return column == nullptr || column->type == given.type ||
            format::HoldsWithoutLoss(column->type, given.type, format::Bounds());
-  });
-}
-
-// Only the writer's own draft records a column's zone: see head/zones.h.
-bool BringsZone(const format::Root& head, const ChannelStep& step) {
-  return std::ranges::any_of(step.files, [&](const StagedFile& file) {
-    return std::ranges::any_of(file.schema->columns, [&](const auto& given) {
-      if (!format::MayHaveZone(given.type)) return false;
-      const format::Column* const column = ColumnTaking(head.columns, given.name);
-      return column != nullptr && !column->partition &&
-             !head.properties.contains(format::ZoneProperty(*column));
-    });
   });
 }
 
@@ -227,7 +215,7 @@ Result<net::Version> Feeder::Land(const ChannelStep& step, const SortOrder& orde
 
 Result<std::optional<net::Version>> Feeder::Send(const ChannelStep& step, const Snapshot& head) {
   std::string change = AsSharedAppend(step, head.root);
-  if (change.empty() || BringsZone(head.root, step) || !RefuseSyncedTable(head.root).ok())
+  if (change.empty() || BringsZone(head.root, step.files) || !RefuseSyncedTable(head.root).ok())
     return std::nullopt;
   const bool has_later = version_ && version_->token.number > head.root.number;
   Result<net::AppendReply> reply =
