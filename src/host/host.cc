@@ -1,8 +1,8 @@
 #include "host/host.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/un.h>
 #include <sys/resource.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +12,7 @@
 
 #include "base/control_group.h"
 #include "base/executor_reserve.h"
+#include "base/own_folder.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "fill/later_fills.h"
@@ -87,6 +88,14 @@ Error NoThreads() {
               "the system gave the host no thread; raise its limits on threads and processes");
 }
 
+// As docs/mirror.md lists it. In mirror/, only files with the mirror's own names are touched.
+FolderLayout HostLayout() {
+  return {.node = "host",
+          .proofs = {{"floor.a"}, {"floor.b"}, {"lock", "mirror"}, {"presence.db", "mirror"}},
+          .names = {"spill", "definitions", "presence.db*", "pinned", "pins.[ab]", "partials",
+                    "origins", "backlog", "follows", "habits", "spread"}};
+}
+
 class RunningHost final : public Host {
  public:
   RunningHost() = default;
@@ -102,6 +111,7 @@ class RunningHost final : public Host {
     const uint64_t memory = options.memory_bytes.value_or(DefaultMemoryBytes());
     if (options.threads == 0) options.threads = CoreCount();
     trimmer_.emplace(memory);
+    LACUNA_TRY(CheckFolderIsOwnOrFree(file_system, options.data, HostLayout()));
     // First, since it locks the folder.
     LACUNA_TRY(OpenMirror(file_system, options, memory));
     LACUNA_TRY(CheckSocketIsFree(options.socket));
@@ -223,9 +233,9 @@ class RunningHost final : public Host {
     engine.reuse = options.reuse;
     engine.scan_footer_bytes_max = std::min(engine.scan_footer_bytes_max, memory / 32);
     // What a crashed host had spilled.
-    std::error_code error;
-    std::filesystem::remove_all(engine.spill_folder, error);
-    if (error) spdlog::warn("{}", SystemError(error.value(), "empty", engine.spill_folder).message);
+    if (const Status emptied = RemoveWorkingFiles(engine.spill_folder); !emptied.ok()) {
+      spdlog::warn("{}", emptied.error().message);
+    }
     // On a full disk what is held can still be read, and whoever spills later makes the folder.
     Status made = PosixFileSystem().MakeDirectory(engine.spill_folder);
     if (!made.ok() && made.error().code != Code::kNoSpace) return made;

@@ -22,7 +22,7 @@ struct statfs FileSystemOf(const Path& folder) {
 
 Status CheckCanFreeSpace(FileSystem& file_system, const Path& folder) {
   constexpr uint64_t kProbeBytes = 4096;
-  const Path path = folder / "mirror" / "probe";
+  const Path path = folder / "mirror" / "lacuna-probe";
   const auto probe = file_system.Open(path, OpenMode::kReplace);
   // A host must start on a full disk, since only it can make room.
   if (!probe.ok()) return probe.error().code == Code::kNoSpace ? Status() : probe.status();

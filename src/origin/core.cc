@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/own_folder.h"
 #include "format/file_check.h"
 #include "net/restore_wire.h"
 #include "origin/bucket/bucket.h"
@@ -14,6 +15,14 @@
 
 namespace lacuna::origin {
 namespace {
+
+// As docs/node-formats.md lists it. In blobs/, only files that are named by a digest are touched.
+FolderLayout OriginLayout() {
+  return {.node = "origin",
+          .proofs = {{"lock", "blobs"}, {"leases.db", "blobs"}, {"leases.db", "lock"}},
+          .names = {"uploads", "merging", "parts", "bucket", "pulse", "spare-room", "clock.json*",
+                    "ledger.db*", "catalog.db*", "leases.db*"}};
+}
 
 Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,
                                                        const Options& options,
@@ -72,6 +81,7 @@ Core::~Core() { peers_.Shutdown(); }
 
 Result<std::unique_ptr<Core>> Core::Open(FileSystem& file_system, const Options& options) {
   const Path& data = options.data;
+  LACUNA_TRY(CheckFolderIsOwnOrFree(file_system, data, OriginLayout()));
   LACUNA_ASSIGN(auto store, BlobStore::Open(file_system, data, options.disk_reserve_bytes));
   YieldRoomToStart(file_system, data);
   LACUNA_ASSIGN(auto leases, Leases::Open(file_system, data / "leases.db", options.staging_grace));

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <ranges>
 
+#include "base/own_folder.h"
 #include "cli/cluster/child.h"
 #include "cli/cluster/layout.h"
 #include "cli/command.h"
@@ -113,6 +114,11 @@ Status RunCluster(ClusterOptions options) {
   const std::stop_token stop = StopOnSignal();
   FileSystem& files = PosixFileSystem();
   options.directory = std::filesystem::weakly_canonical(absolute(options.directory));
+  const FolderLayout own{
+      .node = "cluster",
+      .proofs = {{"lock", "authority"}, {"authority", "publisher/config.toml", "origin-0/data"}},
+      .names = {"cluster.json*", "publisher", "origin-[0-9]*", "host-[0-9]*", "catalog-[0-9]*"}};
+  LACUNA_TRY(CheckFolderIsOwnOrFree(files, options.directory, own));
   LACUNA_TRY(files.MakeDirectories(options.directory));
   LACUNA_ASSIGN(const auto lock, files.Open(options.directory / "lock", OpenMode::kCreate));
   if (const Status locked = lock->Lock(); !locked.ok()) {

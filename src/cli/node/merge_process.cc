@@ -3,23 +3,20 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/own_folder.h"
 #include "base/parallel.h"
 #include "cli/cluster/child.h"
 
 namespace lacuna::cli {
 namespace {
 
-void RemoveFolder(const Path& folder) {
-  std::error_code ignored;
-  std::filesystem::remove_all(folder, ignored);
-}
-
 class MergeProcess final : public origin::LiveMerger {
  public:
   MergeProcess(Child child, Path folder) : child_(std::move(child)), folder_(std::move(folder)) {}
   ~MergeProcess() override {
     child_.Kill();
-    RemoveFolder(folder_);
+    std::error_code ignored;
+    std::filesystem::remove_all(folder_, ignored);
   }
 
   std::optional<bool> Succeeded() override {
@@ -37,7 +34,7 @@ origin::MergerStarter MergeInChildren(ConnectionSettings connection, Path folder
   return
       [connection = std::move(connection), folder = std::move(folder), started = uint64_t{0}](
           const origin::MergeOrder& order) mutable -> Result<std::unique_ptr<origin::LiveMerger>> {
-        if (started == 0) RemoveFolder(folder);  // What a crash has left.
+        if (started == 0) std::ignore = RemoveWorkingFiles(folder);  // What a crash has left.
         const Path own = folder / std::to_string(++started);
         LACUNA_TRY(PosixFileSystem().MakeDirectories(own));
         const std::vector<std::string> argv = {
