@@ -24,6 +24,10 @@ inline constexpr const char* kListsVerb = "lists";
 // Its `lists` are KEY=VALUE. New values replace old ones, and new keys join while there is room.
 inline constexpr const char* kMapVerb = "map";
 
+// A table that was restored from a backup without receipts has one, whose id is this verb too. Up
+// to its number, an open commit may have been seen by its publisher all the same.
+inline constexpr const char* kUnreceiptedVerb = "unreceipted";
+
 inline constexpr size_t kReceiptListsMax = 2'000;
 
 // The id of a run that the user has not named is series-COMMAND-RUN. Its receipt is *open* until

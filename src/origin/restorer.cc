@@ -34,7 +34,14 @@ bool IsVoid(const Tag& receipt, const TableState& saved) {
 }
 
 Status AddReceipts(const net::RestoreRequest::Table& table, uint64_t revision, Summary& summary) {
-  if (table.state.empty()) return {};
+  if (table.state.empty()) {
+    const format::Token& head = table.head;
+    const net::Receipt mark{net::kUnreceiptedVerb, net::kUnreceiptedVerb, "", head.number};
+    Tag& tag = summary.tags[NameOfReceipt(head.table, mark.verb, mark.id)];
+    tag = ReceiptAsTag(head.table, head.root, {mark});
+    tag.revision = revision;
+    return {};
+  }
   LACUNA_ASSIGN(SavedExtras saved, net::FromJson<SavedExtras>(table.state));
   LACUNA_ASSIGN(TableState state, net::FromJson<TableState>(table.state));
   state.head = table.head.number;

@@ -4,12 +4,15 @@
 #include <ranges>
 #include <utility>
 
+#include "base/bytes.h"
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "publish/head/history.h"
 
 namespace lacuna::publish {
 namespace {
+
+constexpr size_t kNewIdBytes = 8;
 
 using Head = std::optional<Snapshot>;
 
@@ -112,6 +115,26 @@ uint64_t FirstOwnVersion(const Ask& ask, const Head& head) {
   return ask.crosses_drops ? 0 : format::FirstVersionNumber(head->root);
 }
 
+// A backup without receipts does not say which runs were interrupted, so a restore leaves them all
+// open. A command that equals one of those is its retry or a new one, and only the user knows.
+Status CheckWasInterrupted(const Ask& ask, const Snapshot& head, const net::Receipt& earlier,
+                           const net::Version& version) {
+  Table& table = ask.part.table;
+  const net::ReceiptsRequest request{.verb = net::kUnreceiptedVerb, .id = net::kUnreceiptedVerb};
+  LACUNA_ASSIGN(const net::ReceiptsReply reply, table.tier().Receipts(table.name(), request));
+  if (!reply.receipt || earlier.number > reply.receipt->number) return {};
+  if (earlier.number == head.root.number) {  // Otherwise a new command would print another token.
+    LACUNA_ASSIGN(const bool ends_alike, IsDone(ask, head, version));
+    if (ends_alike) return {};
+  }
+  return Fail(Code::kConflict, Reason::kRetryUndone,
+              "nothing was changed: the same command made {}@{}, and the backup that was restored "
+              "does not say whether that run was interrupted. To do it again, add `--id {}`. If "
+              "this is that run's retry, add `--id {}`, which only prints its outcome "
+              "[retry_undone]",
+              table.name(), earlier.number, HexEncode(RandomBytes(kNewIdBytes)), earlier.id);
+}
+
 Result<Outcome> Repeat(const Ask& ask, const Run& run, const Head& latest,
                        const net::Receipt& earlier, const Workspace& workspace) {
   Table& table = ask.part.table;
@@ -126,6 +149,7 @@ Result<Outcome> Repeat(const Ask& ask, const Run& run, const Head& latest,
     LACUNA_ASSIGN(const bool is_same, IsSameRequest(ask, head, earlier, version));
     if (!is_same) return IdInUse(table, earlier);
   } else {
+    LACUNA_TRY(CheckWasInterrupted(ask, head, earlier, version));
     // An open run is found by its files, and may have had other options.
     const bool is_alike = earlier.request.empty() || HasRequest(ask, earlier) || !ask.lists.empty();
     LACUNA_ASSIGN(const bool is_retry, (is_alike ? IsPlainRetry : IsDone)(ask, head, version));

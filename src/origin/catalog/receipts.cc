@@ -91,7 +91,11 @@ std::string NameOfReceipt(const std::string& table, std::string_view verb, std::
 
 Result<Tag> ReceiptAsTag(const History& history, const StoredReceipt& stored) {
   LACUNA_ASSIGN(const Record record, history.At(stored.receipt.number));
-  return Tag{.versions = {{history.table(), {record.number, record.root}}},
+  return ReceiptAsTag(history.table(), record.root, stored);
+}
+
+Tag ReceiptAsTag(const std::string& table, const Digest& root, const StoredReceipt& stored) {
+  return Tag{.versions = {{table, {stored.receipt.number, root}}},
              .time_ms = stored.receipt.time_ms,
              .id = net::ToJson(stored),
              .removed = true};

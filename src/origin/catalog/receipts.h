@@ -34,6 +34,8 @@ Status CheckReceipt(const net::Receipt& receipt);
 std::string NameOfReceipt(const std::string& table, std::string_view verb, std::string_view id);
 // With no revision yet.
 Result<Tag> ReceiptAsTag(const History& history, const StoredReceipt& stored);
+// The same for a table that the ledger does not have yet. `root` is that of the receipt's version.
+Tag ReceiptAsTag(const std::string& table, const Digest& root, const StoredReceipt& stored);
 // Empty if there is none with just this id.
 Result<std::optional<StoredReceipt>> FindStoredReceipt(const Ledger& ledger, const History& history,
                                                        std::string_view verb, std::string_view id);
