@@ -17,6 +17,7 @@ namespace {
 constexpr auto kHeadPatience = std::chrono::seconds(10);
 // A head that expires while it is being copied takes its blobs with it.
 constexpr int kAttemptsMax = 3;
+constexpr auto kRestartPause = std::chrono::milliseconds(500);
 
 using Found = net::HeadsReply::Found;
 using Versions = std::vector<net::Version>;
@@ -62,6 +63,15 @@ Status ShowDropsInGrace(const Found& table, Versions& versions) {
   return {};
 }
 
+bool MayPassWithRestart(const Error& error) {
+  return error.reason == Reason::kOriginsUnreachable || error.reason == Reason::kTimeout;
+}
+
+net::TierOptions WithoutWaits(net::TierOptions options) {
+  options.restart_patience = {};
+  return options;
+}
+
 class Backer {
  public:
   Backer(net::Tier& tier, const BackupFolder& folder, const BackupRequest& request,
@@ -71,6 +81,8 @@ class Backer {
   // Empty if a head has expired meanwhile, and it `may_start_again`.
   Result<std::optional<BackupOutcome>> Run(bool may_start_again) {
     LACUNA_ASSIGN(BackupIndex index, EarlierIndex());
+    for (const std::string& table : request_.prune_dropped)
+      LACUNA_TRY(LetGoOfDropped(table, index));
     SettleTime();
     LACUNA_ASSIGN(const std::vector<Found> tables, Heads(index));
     for (const Found& found : tables) {
@@ -84,6 +96,7 @@ class Backer {
     if (copies_.empty() && !left_out_.empty()) return shortfall_.Verdict("backup").error();
     LACUNA_TRY(UpdateTags(copies_, index));
     LACUNA_TRY(folder_.WriteIndex(index));
+    for (const std::string& table : request_.prune_dropped) LACUNA_TRY(PruneDropped(table, index));
     BackupOutcome outcome;
     for (const auto& [table, copy] : copies_) {
       // What lies below a lost page is not known to be needless.
@@ -96,8 +109,8 @@ class Backer {
       }
       if (request_.prune && (index.dropped.contains(table) || with_dropped_.contains(table))) {
         workspace_.note(std::format(
-            "the folder keeps the rows of the dropped table {}; to be rid of them, back up to a "
-            "new folder after the drop's grace",
+            "the folder keeps the rows of the dropped table {0}; to be rid of them, add "
+            "`--prune-dropped {0}` after the drop's grace",
             table));
       }
     }
@@ -116,6 +129,60 @@ class Backer {
     Result<BackupIndex> earlier = folder_.ReadIndex();
     if (!earlier && earlier.error().reason == Reason::kNotABackup) return BackupIndex();
     return earlier;
+  }
+
+  bool PrunesDropped(const std::string& table) const {
+    return std::ranges::count(request_.prune_dropped, table) > 0;
+  }
+
+  // Takes the table out of the index if no later one has its name. History() sees to the others.
+  Status LetGoOfDropped(const std::string& table, BackupIndex& index) {
+    const auto known = index.tables.find(table);
+    std::optional<format::Token> last;
+    if (known != index.tables.end()) last = known->second.back().token;
+    LACUNA_ASSIGN(const net::HeadsReply reply,
+                  tier_.Heads({.tables = {{table, last}}}, {After(kHeadPatience)}));
+    const Found& found = reply.tables.front();
+    const auto refuse = [&](std::string_view why) {
+      return Fail(Code::kConflict, Reason::kNotDropped,
+                  "can't prune the dropped table {}, so nothing was changed: {}", table, why);
+    };
+    if (found.undoable > 0) {
+      return refuse("its drop can still be undone; run this again once the drop's grace is over");
+    }
+    const bool is_copied =
+        request_.tables.empty() || std::ranges::count(request_.tables, table) > 0;
+    if (found.version) {
+      return is_copied ? Status() : refuse("a later table has its name, so back that up too");
+    }
+    // A table that the tier merely lacks may be one that it has lost.
+    if (!index.dropped.contains(table) && !(found.dropped && (found.descends || !last))) {
+      LACUNA_ASSIGN(const auto blobs, folder_.ListBlobs(table));
+      if (last) return refuse("the tier has no record of dropping the table that the backup has");
+      if (blobs.empty()) return refuse("neither the tier nor the backup has such a table");
+    }
+    index.tables.erase(table);
+    index.states.erase(table);
+    index.dropped.erase(table);
+    index.never_listed.erase(table);
+    for (auto& [name, tag] : index.tags) {
+      std::erase_if(tag.versions, [&](const auto& token) { return token.table == table; });
+    }
+    return {};
+  }
+
+  // The index has been written without the dropped versions.
+  Status PruneDropped(const std::string& table, const BackupIndex& index) {
+    const auto copy = copies_.find(table);
+    if (copy != copies_.end() && copy->second.blobs.lost.empty()) {
+      return folder_.Prune(table, copy->second.blobs);
+    }
+    if (!index.tables.contains(table)) return folder_.Prune(table, {});
+    shortfall_.Add(Fail(Code::kMissing, Reason::kCouldNotTell,
+                        "the rows of the dropped table {} stay, since the later table of that name "
+                        "could not be backed up whole, and may need the same files",
+                        table));
+    return {};
   }
 
   // Once the origins have said what a time means, they date every commit after it. If they won't,
@@ -262,6 +329,7 @@ class Backer {
       const bool is_outlived = i < last_expired && IsPastGrace(found, i + 1) && !earlier[i].kept &&
                                earlier[i].tags.empty();
       if (earlier[i].expired || (request_.prune && (!version.dropped || is_outlived))) continue;
+      if (version.dropped && PrunesDropped(head.table) && IsPastGrace(found, i + 1)) continue;
       if (version.dropped) {
         with_dropped_.insert(head.table);
         version.kept = earlier[i].kept;  // Its grace's end erases the tier's.
@@ -276,13 +344,33 @@ class Backer {
     copy.tally.head = versions.back().token;
     const IfPresent if_present = request_.verify ? IfPresent::kRead : IfPresent::kBelieve;
     LACUNA_ASSIGN(copy.blobs,
-                  CopyToFolder(tier_, folder_, versions, if_present, workspace_, copy.tally));
+                  CopyToFolder(hasty_, folder_, versions, if_present, workspace_, copy.tally));
     return {};
   }
 
-  // Returns the versions as the folder is to record them. One that it can't get counts as expired.
-  Result<Versions> CopyVersions(const Found& found, const Versions& earlier, Versions versions,
-                                Copy& copy) {
+  // Returns the versions as the folder is to record them. One that is lost counts as expired. It
+  // waits for origins that are down only if an unexpired version needs them.
+  Result<Versions> CopyVersions(const Found& found, const Versions& earlier,
+                                const Versions& versions, Copy& copy) {
+    const net::TierOptions& options = tier_.options();
+    std::optional<Deadline> gives_up;
+    for (;;) {
+      const uint64_t files_before = copy.tally.files_copied;
+      Result<Versions> copied = CopyOnce(found, earlier, versions, copy);
+      if (copied || !MayPassWithRestart(copied.error())) return copied;
+      if (!gives_up && options.on_wait && options.restart_patience > Duration()) {
+        options.on_wait(copied.error());
+      }
+      if (!gives_up || copy.tally.files_copied > files_before) {
+        gives_up = After(options.restart_patience);
+      }
+      if (Clock::now() >= *gives_up) return copied;
+      SleepFor(Jitter(kRestartPause), {});
+    }
+  }
+
+  Result<Versions> CopyOnce(const Found& found, const Versions& earlier, Versions versions,
+                            Copy& copy) {
     LACUNA_TRY(ShowDropsInGrace(found, versions));
     if (!versions.back().expired) {
       LACUNA_TRY(CopyBlobs(versions, copy));
@@ -300,6 +388,7 @@ class Backer {
                   versions.back().token.ToString());
     }
     LACUNA_ASSIGN(const auto lacking, folder_.FindLacking(versions, copy.blobs.lost));
+    if (copy.blobs.doubt && !lacking.empty()) return *copy.blobs.doubt;
     // A table may have been dropped for having lost a file, which must not fail every backup.
     if (std::ranges::any_of(lacking, [&](uint64_t number) { return listed[number - 1].dropped; })) {
       workspace_.note(std::format(
@@ -365,7 +454,7 @@ class Backer {
     }
     LACUNA_TRY(history);
     Copy copy;
-    LACUNA_ASSIGN(Versions versions, CopyVersions(found, earlier, *std::move(history), copy));
+    LACUNA_ASSIGN(Versions versions, CopyVersions(found, earlier, *history, copy));
     // The history ends at its last sound version.
     while (!versions.empty() && versions.back().expired) versions.pop_back();
     const bool is_cut = versions.size() < head.number;
@@ -390,7 +479,7 @@ class Backer {
       return {};
     LACUNA_ASSIGN(Versions versions, History(found, {found.table, found.undoable}, earlier));
     Copy copy;
-    LACUNA_ASSIGN(versions, CopyVersions(found, earlier, std::move(versions), copy));
+    LACUNA_ASSIGN(versions, CopyVersions(found, earlier, versions, copy));
     if (versions.back().expired) return {};
     // The state is that of the name's last table, whose grace may be over.
     const bool is_last = found.freed.empty() || found.freed.rbegin()->second < found.undoable;
@@ -509,6 +598,7 @@ class Backer {
   }
 
   net::Tier& tier_;
+  net::Tier hasty_{WithoutWaits(tier_.options())};  // For blobs, which may have just been freed.
   const BackupFolder& folder_;
   const BackupRequest& request_;
   const publish::Workspace& workspace_;

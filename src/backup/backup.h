@@ -15,6 +15,9 @@ namespace lacuna::backup {
 struct BackupRequest {
   std::vector<std::string> tables;  // Empty: all.
   bool prune = false;               // Let go of the versions that have expired on the tier.
+  // Let go of all that the folder has of dropped tables with these names. `prune` never does, so
+  // that a nightly job can't destroy the only copy of a table that was dropped by mistake.
+  std::vector<std::string> prune_dropped;
   // Reread the files that the folder has, and replace bad ones. Off, since it reads the whole
   // backup. Turn it on now and then, to find rot. See journal/backup-in-a-bucket.md.
   bool verify = false;
@@ -25,7 +28,7 @@ struct BackupOutcome {
   Status verdict;  // A failure that says what was left out, if anything was.
 };
 
-// Adds the tables as they are at one moment, with their histories and tags. Without `prune`, the
+// Adds the tables as they are at one moment, with their histories and tags. Without a prune, the
 // folder loses nothing that it has. Fails with kConflict if it has another history of a table.
 Result<BackupOutcome> Backup(net::Tier& tier, BackupPlace& place, const BackupRequest& request,
                              const publish::Workspace& workspace);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -46,6 +47,7 @@ struct Blobs {
   std::vector<Digest> files;
   std::map<Digest, Digest> made_of;  // For each of those that is a filter file.
   std::set<Digest> lost;             // Those of them that were not to be had.
+  std::optional<Error> doubt;        // Set if an origin that is down may have one of those.
 };
 
 // Thread-safe. A blob gets its name only once it is whole, and the index is replaced in one step,

@@ -4,10 +4,12 @@
 #include <optional>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/parallel.h"
 #include "format/file_check.h"
 #include "publish/head/download.h"
 #include "publish/input/filter_upload.h"
+#include "publish/loss/damage.h"
 
 namespace lacuna::backup {
 namespace {
@@ -30,28 +32,47 @@ Status MoveFiles(Blobs& blobs, size_t jobs, BackupTally& tally,
   return {};
 }
 
-// Every origin that could have it has answered, and none has it sound.
-bool IsLostOnTier(const Status& status) {
-  if (status) return false;
-  const Reason reason = status.error().reason;
-  return reason == Reason::kNotHere || reason == Reason::kCopiesDamaged ||
-         reason == Reason::kBadObject;
-}
+// Goes past the blobs that the tier can't give. Most are of versions that have just expired, which
+// only the catalog can tell afterwards. Thread-safe.
+class Misses {
+ public:
+  explicit Misses(net::Tier& tier) : tier_(tier) {}
 
-// A page that is lost stays empty.
+  // Whether the read failed for want of that blob, and not because the tier is out of reach.
+  bool Excuses(const Status& read) {
+    if (read) return false;
+    if (publish::IsAnswerOfLoss(read.error())) return true;
+    if (read.error().reason != Reason::kOriginsUnreachable || !tier_.GetMembership()) return false;
+    const MutexLock lock(mutex_);
+    doubt_ = read.error();
+    return true;
+  }
+
+  std::optional<Error> doubt() const {
+    const MutexLock lock(mutex_);
+    return doubt_;
+  }
+
+ private:
+  net::Tier& tier_;
+  mutable Mutex mutex_;
+  std::optional<Error> doubt_ LACUNA_GUARDED_BY(mutex_);
+};
+
+// A page that is not to be had stays empty.
 Status FetchPages(net::Tier& tier, const std::string& table, std::span<const Digest> ids,
-                  std::span<std::string> pages) {
+                  std::span<std::string> pages, Misses& misses) {
   std::vector<net::BlobId> wanted;
   for (const Digest& id : ids) wanted.push_back({net::BlobKind::kPage, id});
   Status fetched = tier.GetMetadata(table, wanted, [&](size_t i, std::string bytes) {
     pages[i] = std::move(bytes);
     return Status();
   });
-  if (!IsLostOnTier(fetched)) return fetched;
+  if (!misses.Excuses(fetched)) return fetched;
   if (ids.size() == 1) return {};
   const size_t half = ids.size() / 2;
-  LACUNA_TRY(FetchPages(tier, table, ids.first(half), pages.first(half)));
-  return FetchPages(tier, table, ids.subspan(half), pages.subspan(half));
+  LACUNA_TRY(FetchPages(tier, table, ids.first(half), pages.first(half), misses));
+  return FetchPages(tier, table, ids.subspan(half), pages.subspan(half), misses);
 }
 
 Result<bool> IsSoundInFolder(const BackupFolder& folder, const std::string& table,
@@ -73,7 +94,7 @@ Result<bool> IsSoundOnTier(publish::Table& table, const Digest& id) {
   const auto footers = table.Footers({&entry, 1});
   const auto ignore = [](size_t, const format::VerifiedChunk&) { return Status(); };
   const Status read = footers ? table.ReadChunks(*footers, ignore) : footers.status();
-  if (!read && !IsLostOnTier(read)) return read.error();
+  if (!read && !publish::IsAnswerOfLoss(read.error())) return read.error();
   return read.ok();
 }
 
@@ -118,9 +139,10 @@ Result<Blobs> CopyToFolder(net::Tier& tier, const BackupFolder& folder,
                            const std::vector<net::Version>& versions, IfPresent if_present,
                            const publish::Workspace& workspace, BackupTally& tally) {
   publish::Table table(tier, tally.head.table, "");
+  Misses misses(tier);
   const auto supply = [&](std::span<const Digest> ids) -> Result<std::vector<std::string>> {
     std::vector<std::string> pages(ids.size());
-    LACUNA_TRY(FetchPages(tier, table.name(), ids, pages));
+    LACUNA_TRY(FetchPages(tier, table.name(), ids, pages, misses));
     return pages;
   };
   LACUNA_ASSIGN(const std::set<net::BlobId> present, folder.ListBlobs(table.name()));
@@ -132,9 +154,10 @@ Result<Blobs> CopyToFolder(net::Tier& tier, const BackupFolder& folder,
       LACUNA_ASSIGN(sound, IsSoundInFolder(folder, table.name(), id));
     }
     Result<Moved> fetched = sound ? Moved(0) : FetchFile(table, folder, id);
-    if (IsLostOnTier(fetched.status())) return Moved();
+    if (misses.Excuses(fetched.status())) return Moved();
     return fetched;
   }));
+  blobs.doubt = misses.doubt();
   return blobs;
 }
 

@@ -2,6 +2,7 @@
 // may publish the table.
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,8 +17,12 @@ inline constexpr std::string_view kCensusPrefix = "/v1/admin/census/";
 
 struct CensusReply {
   std::vector<bool> present;
-  std::vector<std::string> silent;  // The members that did not say, and may have the others.
+  // The members that may have the others: they did not answer, or could not read their copies.
+  std::vector<std::string> silent;
+  // The places of the files that are not present, though their bytes are there. Those were once
+  // found damaged, and only reading them tells whether they still are.
+  std::set<size_t> suspect;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CensusReply, present, silent)
+LACUNA_GROWN_JSON(CensusReply, (present, silent), suspect)
 
 }  // namespace lacuna::net

@@ -320,7 +320,7 @@ TEST_F(TierTest, DataIsCalledLostWithoutWaitingOutTheOriginsThatAreDown) {
   ASSERT_OK(tier_->GetMembership());
   const Error error = ReadAll().error();
   EXPECT_EQ(error.reason, Reason::kOriginsUnreachable);
-  EXPECT_NE(error.message.find("the data is lost unless one of the 4 of 8"), std::string::npos)
+  EXPECT_NE(error.message.find("the 4 of 8 that are down may have one"), std::string::npos)
       << error.message;
 }
 

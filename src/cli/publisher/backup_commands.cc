@@ -52,6 +52,7 @@ Status Report(PublisherSession& session, const backup::BackupOutcome& outcome, b
 
 Status RunBackup(PublisherSession& session, BackupArguments& arguments) {
   LACUNA_TRY(FoldTables(arguments.request.tables));
+  LACUNA_TRY(FoldTables(arguments.request.prune_dropped));
   LACUNA_ASSIGN(const auto place, PlaceOf(arguments.folder, session.workspace()));
   LACUNA_ASSIGN(const auto outcome, backup::Backup(session.table().tier(), *place,
                                                    arguments.request, session.workspace()));
@@ -90,6 +91,11 @@ void AddBackupCommands(CLI::App& app) {
       *arguments,
       [arguments](PublisherSession& session) { return RunBackup(session, *arguments); });
   backup.add_flag("--prune", request.prune, "Let go of the versions that have expired on the tier");
+  backup
+      .add_option("--prune-dropped", request.prune_dropped,
+                  "Delete all that the folder has of dropped tables with this name")
+      ->type_name("TABLE")
+      ->allow_extra_args(false);
   backup.add_flag("--verify", request.verify,
                   "Reread the folder's files, and replace damaged ones");
   CLI::App& restore = AddTierCommand(

@@ -126,9 +126,8 @@ Error Copies::Unobtainable(uint32_t piece) const {
   }
   if (unheard > 0) {
     return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
-                "no origin that answers has a good copy of {}, so the data is lost unless one of "
-                "the {} of {} that are down comes back with it{}; see `lacuna cluster status` and "
-                "`lacuna lost`",
+                "no origin that answers has a good copy of {}, and the {} of {} that are down may "
+                "have one{}; see `lacuna cluster status`",
                 carrier_.NameOf(piece), unheard, members_.size(),
                 failures.empty() ? "" : " (" + ListCauses(failures) + ")");
   }

@@ -17,6 +17,7 @@ constexpr const char* kFolder = "bucket";
 constexpr const char* kInUseName = "in-use";  // There may be stubs for as long as it is there.
 constexpr const char* kMovedName = "moved";   // There may be strangers for as long as it is there.
 constexpr size_t kClaimsAtOnce = 32;
+constexpr size_t kFilesAskedAtOnce = 1'024;
 // Less than it would take to upload the file again.
 constexpr Duration kPatiencePerClaim = std::chrono::milliseconds(100);
 constexpr Duration kClaimPatienceMax = std::chrono::minutes(10);
@@ -36,18 +37,35 @@ Status CheckNoneIsNeeded(FileSystem& file_system, const Path& in_use, BlobStore&
               *url);
 }
 
-Status Disown(FileSystem& file_system, const Path& folder, BlobStore& store, ObjectLog& log) {
-  const auto has_stub = [&](const TableFile& file) {
-    const std::optional<BlobStore::Stored> copy =
-        store.Find(file.table, {BlobKind::kFile, file.id});
-    return copy && copy->stubbed;
-  };
-  return log.Disown(has_stub, [&] {
+Status Disown(FileSystem& file_system, const Path& folder, ObjectLog& log) {
+  return log.Disown([&] {
     spdlog::warn(
         "this folder may be a copy, so it only borrows the objects that it has; see "
         "`bucket_taken_over` in docs/bucket.md");
     return file_system.WriteFile(folder / kMovedName, "");
   });
+}
+
+// What the tier's origins have recorded of one object.
+struct Claims {
+  std::set<ObjectName> names;  // Those that their logs have.
+  bool has_stranger = false;
+};
+
+Result<Claims> ClaimsOn(const std::string& url, const TierUse& use) {
+  Claims claims;
+  for (const std::optional<FileUse>& origin : use.origins) {
+    if (!origin) {
+      return Fail(Code::kUnavailable, Reason::kCouldNotTell,
+                  "an origin did not say which objects it keeps; see `lacuna cluster status`");
+    }
+    if (origin->stub && origin->stub->object.url == url) claims.names.insert(origin->stub->object);
+    if (origin->stranger && origin->stranger->object.url == url) claims.has_stranger = true;
+    for (const FileUse::Former& former : origin->formers) {
+      if (former.object.url == url) claims.names.insert(former.object);
+    }
+  }
+  return claims;
 }
 
 // The file may have a sound object under another name, as when it was published again.
@@ -89,7 +107,7 @@ Result<std::unique_ptr<Bucket>> Bucket::Open(FileSystem& file_system, const Opti
   }
   LACUNA_ASSIGN(auto log, ObjectLog::Open(file_system, folder / "objects.db", options.bucket.now));
   LACUNA_TRY(NotePlace(file_system, folder, options.advertise, *log,
-                       [&] { return Disown(file_system, folder, store, *log); }));
+                       [&] { return Disown(file_system, folder, *log); }));
   return std::unique_ptr<Bucket>(new Bucket(file_system, options, store, peers, std::move(log)));
 }
 
@@ -188,6 +206,37 @@ bool Bucket::ExamineStubs() {
   if (!is_listed_) is_listed_ = DoubtAll(has_moved).ok();
   if (has_moved && !has_doubts()) std::ignore = file_system_.Remove(folder_ / kMovedName);
   return objects_.CheckAnswering() && stubs_.ExamineDoubted();
+}
+
+Result<Bucket::Lasting> Bucket::FindLasting(const std::string& table, const BlobSet& except) {
+  LACUNA_ASSIGN(const auto listings, objects_.ListTable(table));
+  std::vector<Digest> files;
+  for (const auto& [file, listing] : listings) {
+    if (!except.contains({BlobKind::kFile, file})) files.push_back(file);
+  }
+  Lasting lasting;
+  for (size_t first = 0; first < files.size(); first += kFilesAskedAtOnce) {
+    const auto part =
+        std::span(files).subspan(first, std::min(kFilesAskedAtOnce, files.size() - first));
+    const std::vector<TierUse> uses = stubs_.AskAll(table, {part.begin(), part.end()});
+    for (size_t i = 0; i < part.size(); ++i) {
+      const std::vector<ListedObject>& listing = listings.at(part[i]);
+      for (const ListedObject& listed : listing) {
+        if (!listed.url.ends_with(".parquet")) continue;
+        LACUNA_ASSIGN(const Claims claims, ClaimsOn(listed.url, uses[i]));
+        const ObjectState state = ObjectState::Of(listed.url, listing);
+        if (!claims.names.empty() && objects_.WouldGo(state, claims.names)) continue;
+        if (!claims.names.empty() || claims.has_stranger) {
+          lasting.shared.push_back(listed.url);
+          continue;
+        }
+        // It may have been deleted, and then forgotten, since the listing.
+        LACUNA_ASSIGN(const ObjectState now, objects_.StateOf(listed.url));
+        if (now.object) lasting.unknown.push_back(listed.url);
+      }
+    }
+  }
+  return lasting;
 }
 
 size_t Bucket::bad_objects() const {

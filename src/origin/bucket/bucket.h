@@ -37,6 +37,15 @@ class Bucket {
   // origin's folder, that makes a loan of each. Returns whether to go on at once. For one thread.
   bool ExamineStubs();
 
+  // The URLs of objects that would stay even if this tier no longer needed their files.
+  struct Lasting {
+    std::vector<std::string> shared;   // Another tier, which may be gone, keeps them too.
+    std::vector<std::string> unknown;  // No origin has a record of them.
+  };
+  // Lists the table's folder, passes over the files in `except`, and asks every member about the
+  // rest. It fails unless all answer. It changes nothing.
+  Result<Lasting> FindLasting(const std::string& table, const BlobSet& except);
+
   // These never wait.
   bool has_doubts() const { return !is_listed_ || stubs_.has_doubts(); }
   size_t bad_objects() const;

@@ -257,6 +257,10 @@ Status ChunkCache::Fetch(const ColdFile& file, const Extents& run) {
   if (!status && IsBadObject(status.error()))
     stubs_.Distrust(file.name, stub->object, status.error());
   if (!chunks.empty()) Keep(file, chunks);
+  // Its bytes may be sound, so a client must not be told that they are bad.
+  if (!status && status.error().reason == Reason::kUnreadable) {
+    return Error{Code::kUnavailable, Reason::kBucketUnreachable, status.error().message};
+  }
   return status;
 }
 

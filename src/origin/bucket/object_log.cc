@@ -6,6 +6,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr size_t kRandomNameBytes = 12;
+constexpr const char* kNeverMarked = "-disowned";  // Ends the name of a loan.
 constexpr const char* kSchema =
     "CREATE TABLE objects (name BLOB, file BLOB, url BLOB, loan BLOB,"
     " PRIMARY KEY (name, file, url, loan)) WITHOUT ROWID";
@@ -71,27 +72,32 @@ Status ObjectLog::SetKeeper(const std::string& keeper) {
   });
 }
 
-Status ObjectLog::Disown(const std::function<bool(const TableFile&)>& has_stub,
-                         const std::function<Status()>& first) {
+Status ObjectLog::Disown(const std::function<Status()>& first) {
   const MutexLock lock(database_mutex_);
   LACUNA_CHECK(idle_files() == 0);
   Database& database = *database_;
-  const std::string loan = NewName();
+  const std::string loan = NewName() + kNeverMarked;
   std::vector<Entry> idle;
-  bool has_entries = false;
   LACUNA_TRY(database.Query("SELECT DISTINCT name, file, url FROM objects WHERE name != x''",
                             [&](const SqlRow& row) {
-                              has_entries = true;
                               const TableFile file{std::string(row.Bytes(0)), row.Hash(1)};
-                              if (!has_stub(file))
-                                idle.push_back({file, {std::string(row.Bytes(2)), loan}});
+                              idle.push_back({file, {std::string(row.Bytes(2)), loan}});
                             }));
-  if (has_entries) LACUNA_TRY(first());
+  if (!idle.empty()) LACUNA_TRY(first());
   return database.Transaction([&]() -> Status {
     LACUNA_TRY(database.Run("DELETE FROM objects"));
     for (const Entry& entry : idle) LACUNA_TRY(Insert(database, entry));
     return {};
   });
+}
+
+Status ObjectLog::ForgetDisowned(const Entry& entry) {
+  LACUNA_ASSIGN(const auto formers, Review(entry.file, entry.object));
+  for (const auto& [object, idle_ms] : formers) {
+    if (object.url != entry.object.url || !object.loan.ends_with(kNeverMarked)) continue;
+    LACUNA_TRY(Forget({entry.file, object}, Duration()));
+  }
+  return {};
 }
 
 Status ObjectLog::Forget(const Entry& entry, Duration least) {

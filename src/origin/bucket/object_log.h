@@ -49,12 +49,12 @@ class ObjectLog {
   // that no copy can bring one without the other. Empty if an earlier release wrote them.
   Result<std::string> Keeper();
   Status SetKeeper(const std::string& keeper);
-  // Gives up the right to delete any of the objects, and forgets the keeper. A file that has a stub
-  // loses its entries, so the stub is a stranger. The other entries get a loan that is never
-  // marked, so their objects go once the writer lets them go, or this tier takes over. It calls
-  // `first` if there are entries. Only before any review.
-  Status Disown(const std::function<bool(const TableFile&)>& has_stub,
-                const std::function<Status()>& first);
+  // Gives up the right to delete any of the objects, and forgets the keeper. Each entry gets a loan
+  // that is never marked, so its stub is a stranger, and its object goes once the writer lets it
+  // go, or this tier takes over. It calls `first` if there are entries. Only before any review.
+  Status Disown(const std::function<Status()>& first);
+  // Forgets the entry that Disown() made for the same object. Call it once `entry` has a real loan.
+  Status ForgetDisowned(const Entry& entry);
   // Does nothing unless the object has been idle for `least`.
   Status Forget(const Entry& entry, Duration least);
   // Notes which object the file's stub names now, and returns its other objects.

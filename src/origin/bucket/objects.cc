@@ -32,7 +32,9 @@ Error BadObject(const std::string& url, std::string_view fault) {
       Printable(url), fault);
 }
 
-bool IsBadObject(const Error& error) { return error.reason == Reason::kBadObject; }
+bool IsBadObject(const Error& error) {
+  return error.reason == Reason::kBadObject || error.reason == Reason::kUnreadable;
+}
 
 Error BucketTooSlow() { return Unreachable({.message = "it is too slow, so try again later"}); }
 
@@ -119,7 +121,12 @@ Result<std::string> Objects::Read(const Stub& stub, format::ByteRange range) {
   }
   Result<std::string> bytes = store_->Read(stub.object.url, stub.size, range.offset, range.length);
   const bool is_bad = !bytes && bytes.error().code == Code::kCorrupt;
-  LACUNA_TRY(Note(Kind::kRead, is_bad ? Status() : bytes.status()));
+  const bool is_unreadable = !bytes && bytes.error().code == Code::kIo;
+  LACUNA_TRY(Note(Kind::kRead, is_bad || is_unreadable ? Status() : bytes.status()));
+  if (is_unreadable) {
+    return Fail(Code::kUnavailable, Reason::kUnreadable,
+                "an object keeps failing, though the bucket works: {}", bytes.error().message);
+  }
   if (is_bad) return BadObject(stub.object.url, bytes.error().message);
   LACUNA_CHECK(bytes->size() == range.length);
   read_bytes_ += range.length;
@@ -178,6 +185,13 @@ Result<Stub> Objects::Examine(Stub stub, const format::Footer& footer, Depth dep
   stub.tag = state.object->tag;
   stub.checked = true;
   return stub;
+}
+
+Result<bool> Objects::HasBytes(const Stub& stub) {
+  LACUNA_ASSIGN(const ObjectState state, StateOf(stub.object.url));
+  if (!state.object) return false;
+  if (state.object->size == stub.size) LACUNA_TRY(Read(stub, {0, 1}));
+  return true;
 }
 
 Result<Stub> Objects::Write(const ObjectName& object, const File& file,
@@ -260,6 +274,24 @@ Status Objects::LetGo(const ObjectName& object) {
     LACUNA_TRY(Remove(EndingMark(name)));
   }
   return {};
+}
+
+bool Objects::WouldGo(ObjectState state, const std::set<ObjectName>& names) const {
+  for (const ObjectName& name : names) ForeseeLettingGo(name, TakenOverMs(name), state);
+  return MayDelete(state);
+}
+
+Result<std::map<Digest, std::vector<ListedObject>>> Objects::ListTable(const std::string& table) {
+  const std::string folder = url_ + "/" + table;
+  LACUNA_ASSIGN(std::vector<ListedObject> listing, List(folder));
+  std::map<Digest, std::vector<ListedObject>> by_file;
+  for (ListedObject& listed : listing) {
+    const auto file = Digest::FromHex(listed.url.substr(folder.size() + 1, 2 * Digest::kSize));
+    if (file && FolderOfObject(listed.url) == FolderOfFile(url_, table, *file)) {
+      by_file[*file].push_back(std::move(listed));
+    }
+  }
+  return by_file;
 }
 
 Result<bool> Objects::DeleteUnlessKept(const ObjectName& object) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stop_token>
 #include <string>
 #include <vector>
@@ -20,11 +21,13 @@
 namespace lacuna::origin {
 
 Error BadObject(const std::string& url, std::string_view fault);
+// Whether no stub should rely on the object. That is no proof of a loss: see Objects::HasBytes().
 bool IsBadObject(const Error& error);
 Error BucketTooSlow();
 
 // Thread-safe. Calls block, and fail with kUnavailable, so that a client tries another origin:
-// "bad_object" if the object is changed, missing or archived, and otherwise "bucket_unreachable".
+// "bad_object" if the object is changed, missing or archived, "unreadable" if it alone keeps
+// failing, and otherwise "bucket_unreachable".
 // Once several reads in a row have got no answer, all calls fail at once until a probe has one.
 class Objects {
  public:
@@ -47,6 +50,9 @@ class Objects {
   // Succeeds if the stub may stand for its file, and returns it up to date. An object whose tag has
   // changed is read in full at any depth.
   Result<Stub> Examine(Stub stub, const format::Footer& footer, Depth depth);
+  // False only if the object is missing. It fails if the object is there and
+  // can't be read, as when it is archived.
+  Result<bool> HasBytes(const Stub& stub);
   // The caller must check these bytes.
   Result<std::string> Read(const Stub& stub, format::ByteRange range);
   Status ReadAll(const Stub& stub, const std::function<Status(std::string_view)>& consume);
@@ -59,6 +65,12 @@ class Objects {
   Status LetGo(const ObjectName& object);
   // Returns false, having done nothing, if another tier keeps it.
   Result<bool> DeleteUnlessKept(const ObjectName& object);
+
+  // Whether DeleteUnlessKept() would delete it, once this tier has let go of all these names.
+  bool WouldGo(ObjectState state, const std::set<ObjectName>& names) const;
+  // All that the bucket has of a table, by file.
+  Result<std::map<Digest, std::vector<ListedObject>>> ListTable(const std::string& table);
+  Result<ObjectState> StateOf(const std::string& url);
 
   // Fails while calls would at once.
   Status CheckAnswering() const;
@@ -86,7 +98,6 @@ class Objects {
   Status Change(Kind kind, const std::function<Status()>& change);
   Status Mark(const std::string& url);
   Result<std::vector<ListedObject>> List(const std::string& folder);
-  Result<ObjectState> StateOf(const std::string& url);
   int64_t TakenOverMs(const ObjectName& object) const;
   Status Remove(const std::string& url);
   Status CheckEveryByte(const Stub& stub, const format::Footer& footer);

@@ -105,4 +105,11 @@ std::set<ObjectName> ToLetGo(const ObjectName& object, const ObjectState& state,
   return names;
 }
 
+void ForeseeLettingGo(const ObjectName& object, int64_t taken_over_ms, ObjectState& state) {
+  for (const ObjectName& name : WithTakenOver(object, state, taken_over_ms)) {
+    state.released = state.released || name.loan.empty();
+    state.loans.erase(name.loan);
+  }
+}
+
 }  // namespace lacuna::origin

@@ -104,6 +104,8 @@ std::set<ObjectName> ToEnd(const ObjectName& object, const ObjectState& state,
 // The same names, once they are marked.
 std::set<ObjectName> ToLetGo(const ObjectName& object, const ObjectState& state,
                              int64_t taken_over_ms);
+// Changes the state as letting the object go under that name would.
+void ForeseeLettingGo(const ObjectName& object, int64_t taken_over_ms, ObjectState& state);
 // Whether no tier keeps it, and none can begin to.
 inline bool MayDelete(const ObjectState& state) { return state.released && state.loans.empty(); }
 

@@ -212,6 +212,17 @@ Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFil
   return Copied::kYes;
 }
 
+Result<bool> Stubs::HasBytes(const TableFile& file) {
+  const Result<Stub> stub = store_.ReadStub(file.table, file.id);
+  if (stub) return objects_.HasBytes(*stub);
+  return stub.error().code == Code::kCorrupt ? Result<bool>(false) : stub.error();
+}
+
+Result<bool> Stubs::IsOnOffer(const TableFile& file) {
+  LACUNA_ASSIGN(const auto urls, objects_.OnOffer(FolderOfFile(bucket_, file.table, file.id)));
+  return !urls.empty();
+}
+
 void Stubs::Distrust(const TableFile& file, const ObjectName& object, const Error& fault) {
   const Result<Stub> now = store_.ReadStub(file.table, file.id);
   if (now && now->object == object) store_.DistrustStub(file.table, file.id, fault);
@@ -323,7 +334,8 @@ Status Stubs::Replace(const TableFile& file, Stub found, const format::Footer& f
     LACUNA_TRY(log_.Add({file, found.object}));
     LACUNA_TRY(objects_.BorrowBeside(now.object, found.object));
   }
-  return Put(file, found, footer.bytes());
+  LACUNA_TRY(Put(file, found, footer.bytes()));
+  return is_own ? Status() : log_.ForgetDisowned({file, found.object});
 }
 
 // A server may keep the size and the tag of an object that has rotted since it was last read.

@@ -52,6 +52,10 @@ class Stubs {
   bool has_doubts() const;
   // Examines some of those. Returns whether to go on without a pause. For one thread.
   bool ExamineDoubted();
+  // Objects::HasBytes() for the file's stub, whatever was found before.
+  Result<bool> HasBytes(const TableFile& file);
+  // Whether the bucket has an object of the file that Borrow() could try.
+  Result<bool> IsOnOffer(const TableFile& file);
   // For whoever has read something wrong from the object.
   void Distrust(const TableFile& file, const ObjectName& object, const Error& fault);
   // Drops the whole file, once it has read every byte of an object. It makes the stub if need be.

@@ -10,6 +10,11 @@
 #include "origin/replication/duty.h"
 
 namespace lacuna::origin {
+namespace {
+
+constexpr size_t kInspectedAtOnce = 16;
+
+}  // namespace
 
 // Who is known to hold each blob of one batch.
 class Copies::Tally {
@@ -302,11 +307,14 @@ Result<net::CensusReply> Copies::Census(const std::string& table, const std::vec
   const HoldRequest request{.table = table, .blobs = blobs, .examines = true, .afresh = afresh};
   net::CensusReply reply{.present = std::vector<bool>(blobs.size())};
   Status bucket;
-  const auto note = [&](const Result<HoldReply>& held) {
+  std::multimap<size_t, std::string> untold;  // By place, the members that can't tell.
+  const auto note = [&](const std::string& member, const Result<HoldReply>& held) {
     if (!held && held.error().reason == Reason::kBucketUnreachable) bucket = held.error();
     if (!held || held->present.size() != blobs.size()) return false;
     for (size_t i = 0; i < blobs.size(); ++i) {
       if (held->present[i]) reply.present[i] = true;
+      if (held->bad.contains(i)) reply.suspect.insert(i);
+      if (held->untold.contains(i)) untold.emplace(i, member);
     }
     return true;
   };
@@ -315,12 +323,13 @@ Result<net::CensusReply> Copies::Census(const std::string& table, const std::vec
   for (const net::Member& member : peers_.membership().members) {
     (peers_.IsUp(member.address) ? up : silent).insert(member.address);
   }
-  if (note(Hold(request))) up.erase(peers_.self());
+  if (note(peers_.self(), Hold(request))) up.erase(peers_.self());
   const auto all_are_found = [&] { return std::ranges::count(reply.present, false) == 0; };
   const auto questions = peers_.ToOthers(up, kHoldPath, net::ToJson(request));
   Peers::Patience patience = Peers::ForBlobs(blobs.size());
   patience.enough = [&](size_t question, const Result<std::string>& answer) {
-    if (note(ParseReply<HoldReply>(answer))) up.erase(questions[question].address);
+    const std::string& member = questions[question].address;
+    if (note(member, ParseReply<HoldReply>(answer))) up.erase(member);
     return all_are_found();
   };
   if (!all_are_found()) peers_.Ask(questions, patience);
@@ -328,6 +337,19 @@ Result<net::CensusReply> Copies::Census(const std::string& table, const std::vec
     LACUNA_TRY(bucket);
     silent.merge(up);
   }
+  std::erase_if(reply.suspect, [&](size_t i) -> bool { return reply.present[i]; });
+  for (const auto& [i, member] : untold) {
+    if (!reply.present[i]) silent.insert(member);
+  }
+  // A file that has lost every stub is still in the bucket, from which repair is about to take it.
+  std::vector<uint8_t> offered(afresh && stubs_ != nullptr ? blobs.size() : 0);
+  LACUNA_TRY(ParallelFor(offered.size(), kInspectedAtOnce, [&](size_t i) -> Status {
+    if (reply.present[i] || reply.suspect.contains(i) || blobs[i].kind != BlobKind::kFile)
+      return {};
+    LACUNA_ASSIGN(offered[i], stubs_->IsOnOffer({table, blobs[i].digest}));
+    return {};
+  }));
+  if (std::ranges::count(offered, 1) > 0) silent.insert(peers_.self());
   reply.silent = {silent.begin(), silent.end()};
   return reply;
 }
@@ -366,6 +388,31 @@ Status Copies::Fetch(const HoldRequest& request, const std::vector<BlobId>& abse
   return {};
 }
 
+Status Copies::Substantiate(const HoldRequest& request, HoldReply& reply) {
+  using Found = BlobStore::Found;
+  enum class Verdict : uint8_t { kPresent, kSuspect, kAbsent };
+  const auto judge = [&](const BlobId& blob, bool counts) -> Result<Verdict> {
+    LACUNA_ASSIGN(const Found found, store_.Inspect(request.table, blob));
+    if (found == Found::kNothing || found == Found::kDamaged) return Verdict::kAbsent;
+    if (counts || blob.kind == BlobKind::kPage) return Verdict::kPresent;
+    if (found == Found::kSound) return Verdict::kSuspect;
+    LACUNA_ASSIGN(const bool has_bytes, stubs_->HasBytes({request.table, blob.digest}));
+    return has_bytes ? Verdict::kSuspect : Verdict::kAbsent;
+  };
+  std::vector<Result<Verdict>> verdicts(request.blobs.size(), Verdict::kAbsent);
+  LACUNA_TRY(ParallelFor(verdicts.size(), kInspectedAtOnce, [&](size_t i) {
+    const Result<Verdict>& verdict = verdicts[i] = judge(request.blobs[i], reply.present[i]);
+    const bool is_outage = !verdict && verdict.error().reason == Reason::kBucketUnreachable;
+    return is_outage ? verdict.status() : Status();
+  }));
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    reply.present[i] = verdicts[i] && *verdicts[i] == Verdict::kPresent;
+    if (verdicts[i] && *verdicts[i] == Verdict::kSuspect) reply.bad.insert(i);
+    if (!verdicts[i]) reply.untold.insert(i);
+  }
+  return {};
+}
+
 Result<HoldReply> Copies::Hold(const HoldRequest& request) {
   LACUNA_TRY(format::CheckTableName(request.table));
   if (!request.pages.empty()) {
@@ -398,6 +445,10 @@ Result<HoldReply> Copies::Hold(const HoldRequest& request) {
     LACUNA_ASSIGN(present, hold());
   }
   HoldReply reply{peers_.instance(), std::move(present)};
+  if (request.afresh) {
+    LACUNA_TRY(Substantiate(request, reply));
+    return reply;
+  }
   for (size_t i = 0; stubs_ != nullptr && i < reply.present.size(); ++i) {
     const auto copy =
         reply.present[i] ? std::nullopt : store_.Find(request.table, request.blobs[i]);

@@ -56,7 +56,8 @@ class Copies {
   std::vector<BlobId> HeldAbove(const std::string& table, const std::vector<BlobId>& blobs);
 
   // Which blobs some member has. It waits for a slow origin only if nobody else has some blob, and
-  // fails if only a bucket that does not answer could tell. `afresh` is as in HoldRequest.
+  // fails if only a bucket that does not answer could tell. `afresh` is as in HoldRequest. With it,
+  // a blob that is neither present nor suspect is proved lost, unless some member is silent.
   Result<net::CensusReply> Census(const std::string& table, const std::vector<BlobId>& blobs,
                                   bool afresh = false);
 
@@ -71,6 +72,9 @@ class Copies {
   class Tally;
 
   Status Fetch(const HoldRequest& request, const std::vector<BlobId>& absent);
+  // Checks the reply against the disk and the bucket as they are now. It lists suspect files as
+  // HoldReply::bad, and the blobs of which it can't tell as HoldReply::untold.
+  Status Substantiate(const HoldRequest& request, HoldReply& reply);
 
   BlobStore& store_;
   Leases& leases_;

@@ -1,14 +1,17 @@
 #include "origin/store/blob_store.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "base/own_folder.h"
 #include "base/parallel.h"
 #include "base/text.h"
 #include "format/file_check.h"
 #include "format/token.h"
 #include "format/tree/page.h"
+#include "mirror/disk_check.h"
 
 namespace lacuna::origin {
 namespace {
@@ -17,10 +20,18 @@ constexpr const char* kBlobsFolder = "blobs";
 constexpr const char* kUploadsFolder = "uploads";
 constexpr const char* kPartsFolder = "parts";
 constexpr size_t kOpenFilesMax = 256;
+constexpr size_t kDescriptorsPerOpenFile = 4;  // The rest are for connections and work in hand.
+constexpr uint64_t kInodesReserved = 16;       // For the databases and their logs.
 constexpr size_t kPageSyncsAtOnce = 8;
 constexpr size_t kCheckThreadsMax = 8;
 constexpr uint64_t kCheckBytesPerThread = uint64_t{16} << 20;
 constexpr uint64_t kDefaultReserveBytesMax = 1'000'000'000;
+
+size_t OpenFilesMax() {
+  static const size_t most = std::min(
+      kOpenFilesMax, static_cast<size_t>(::sysconf(_SC_OPEN_MAX)) / kDescriptorsPerOpenFile);
+  return most;
+}
 
 std::string NameOf(const BlobId& blob) {
   return blob.digest.Hex() + (blob.kind == BlobKind::kFile ? ".file" : ".page");
@@ -135,7 +146,7 @@ Result<std::unique_ptr<BlobStore>> BlobStore::Open(FileSystem& file_system, cons
   LACUNA_TRY(file_system.SyncDirectory(folder));
   LACUNA_ASSIGN(const auto leftovers, file_system.List(folder / kUploadsFolder));
   for (const std::string& name : leftovers) {
-    LACUNA_TRY(file_system.Remove(folder / kUploadsFolder / name));
+    if (IsWorkingName(name)) LACUNA_TRY(file_system.Remove(folder / kUploadsFolder / name));
   }
   LACUNA_ASSIGN(const DiskSpace space, file_system.Space(folder));
   const uint64_t reserve =
@@ -186,6 +197,12 @@ Result<int64_t> BlobStore::RoomBytes() {
 }
 
 Status BlobStore::CheckRoom(uint64_t size) {
+  if (const auto inodes = mirror::FreeInodes(folder_); inodes && *inodes <= kInodesReserved) {
+    return Fail(Code::kNoSpace, Reason::kDiskFull,
+                "the disk of {} is out of inodes, as `df -i` shows; remove files there, run "
+                "`lacuna expire`, or move the folder to a file system with more inodes",
+                folder_.string());
+  }
   const uint64_t spoken_for = reserve_bytes_ + promised_bytes_;
   LACUNA_ASSIGN(const uint64_t free_bytes, FreeBytes());
   if (free_bytes > spoken_for && size <= free_bytes - spoken_for) return {};
@@ -357,6 +374,23 @@ Result<std::string> BlobStore::ReadMetadata(const std::string& table, const Blob
   return bytes;
 }
 
+Result<BlobStore::Found> BlobStore::Inspect(const std::string& table, const BlobId& blob) {
+  auto open = OpenBlob(table, blob);
+  if (!open && open.error().reason == Reason::kNotHere) {
+    const Result<FileInfo> stub = file_system_.Stat(PathOf(table, blob, Form::kStub));
+    if (stub && has_stubs_ && blob.kind == BlobKind::kFile) return Found::kStubOnly;
+    if (!stub && stub.error().code != Code::kNotFound) return stub.error();
+    LACUNA_TRY(file_system_.Stat(folder_ / kBlobsFolder));  // Its disk may be unmounted.
+    open = OpenBlob(table, blob);  // An upload may have replaced the stub meanwhile.
+    if (!open && open.error().reason == Reason::kNotHere) return Found::kNothing;
+  }
+  LACUNA_TRY(open);
+  const Result<std::string> bytes = ReadChecked(**open, blob);
+  if (bytes) return Found::kSound;
+  MarkDamaged(table, blob, bytes.error());
+  return bytes.error().code == Code::kCorrupt ? Result<Found>(Found::kDamaged) : bytes.error();
+}
+
 Status BlobStore::CheckDiskAt(const std::string& table, const BlobId& blob) {
   const auto open = OpenBlob(table, blob);
   Status read = open.status();
@@ -389,7 +423,7 @@ Result<std::shared_ptr<const BlobStore::OpenFile>> BlobStore::OpenBlob(const std
   LACUNA_ASSIGN(const FileInfo info, (*file)->Stat());
   auto open = std::make_shared<const OpenFile>(*std::move(file), info.size);
   const MutexLock lock(open_mutex_);
-  if (blob.kind == BlobKind::kFile && open_.size() < kOpenFilesMax) open_[{table, blob}] = open;
+  if (blob.kind == BlobKind::kFile && open_.size() < OpenFilesMax()) open_[{table, blob}] = open;
   return open;
 }
 

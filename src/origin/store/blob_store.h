@@ -132,6 +132,16 @@ class BlobStore {
   // not take the blob for lost. The error is as that of Pulse::health().
   Status CheckDiskAt(const std::string& table, const BlobId& blob);
 
+  enum class Found : uint8_t {
+    kNothing,
+    kStubOnly,
+    kDamaged,  // The page, or the file's footer, does not match its digest.
+    kSound,    // It does match. The rest of a file was not read.
+  };
+  // What the disk has now, whatever was found before. Where Hold() and Find() take a copy that they
+  // can't reach for absent, this fails.
+  Result<Found> Inspect(const std::string& table, const BlobId& blob);
+
   // A page, a root or a file's footer, checked against its digest.
   Result<std::string> ReadMetadata(const std::string& table, const BlobId& blob);
   // Only a whole blob opens.

@@ -107,7 +107,9 @@ Status Leases::Flush() {
 Status Leases::Add(const std::string& table, const std::string& stage,
                    std::span<const BlobId> blobs) {
   MutexLock lock(mutex_);
-  ProlongLocked(table, EnterLocked(table, stage, blobs).stage, After(grace_));
+  Stage& renewed = EnterLocked(table, stage, blobs).stage;
+  renewed.ended = false;
+  ProlongLocked(table, renewed, After(grace_));
   QueueRowsLocked(kRenew, table, stage, blobs, WallMicros());
   const std::shared_ptr<Batch> batch = open_batch_;
   lock.unlock();
@@ -126,9 +128,21 @@ void Leases::Adopt(const std::string& table, const std::string& stage,
       WallMicros() - std::chrono::ceil<std::chrono::microseconds>(latest - lapses).count();
   Entry& entry = EnterLocked(table, stage, blobs);
   QueueRowsLocked(kInsert, table, stage, blobs, time_us);
-  if (!ProlongLocked(table, entry.stage, lapses) || entry.blobs.empty()) return;
+  if (entry.stage.ended || !ProlongLocked(table, entry.stage, lapses) || entry.blobs.empty())
+    return;
   entry.stage.inherited = entry.stage.inherited || lapses - grace_ < opened_;
   QueueRowsLocked(kRenew, table, stage, {&*entry.blobs.begin(), 1}, time_us);
+}
+
+void Leases::End(const std::string& table, const std::string& stage) {
+  const MutexLock lock(mutex_);
+  const auto known = tables_.find(table);
+  if (known == tables_.end() || !known->second.stages.contains(stage)) return;
+  Stage& ending = known->second.stages.at(stage).stage;
+  lapsing_.erase({ending.lapses, &ending});
+  ending.lapses = Clock::now();
+  ending.ended = true;
+  lapsing_[{ending.lapses, &ending}] = table;
 }
 
 void Leases::Drop(const std::string& table, const Stage& stage) {

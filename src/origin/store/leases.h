@@ -28,6 +28,7 @@ class Leases {
     Deadline lapses;         // Monotonic, so that a jump of the wall clock frees nothing.
     bool inherited = false;  // It is older than this process.
     bool committed = false;  // See NoteCommitted().
+    bool ended = false;      // See End().
     uint64_t changes = 0;    // Rises with each renewal and each new blob.
 
     // Silent for longer than the grace.
@@ -43,6 +44,9 @@ class Leases {
   // longer. Without blobs, it only prolongs a stage that is here. Durable with the next Flush().
   void Adopt(const std::string& table, const std::string& stage, std::span<const BlobId> blobs,
              Deadline lapses);
+  // Makes the stage lapse now. Only its publisher can renew it after that, and no other origin's
+  // lease does. Only this process remembers it.
+  void End(const std::string& table, const std::string& stage);
   // Forgets the stage, unless it has changed since it was listed. Durable with the next Flush().
   void Drop(const std::string& table, const Stage& stage);
   Status Flush();

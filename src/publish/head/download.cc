@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/temporary.h"
 #include "format/file_check.h"
 
 namespace lacuna::publish {
@@ -68,6 +69,22 @@ Status Download(Table& table, const format::FooterPtr& footer, File& out) {
     if (checked.ok()) checked = format::CheckFile(written, footer->id()).status();
   }
   return checked;
+}
+
+Status CheckEveryByte(Table& table, const format::FooterPtr& footer, const Path& temp_dir) {
+  const auto ignore = [](size_t, const format::VerifiedChunk&) { return Status(); };
+  LACUNA_TRY(table.ReadChunks({&footer, 1}, ignore));
+  const std::vector<net::FileRange> gaps = GapsOf(*footer);
+  std::vector<std::string> pieces(gaps.size());
+  LACUNA_TRY(table.tier().ReadChunks(table.name(), gaps, [&](size_t i, std::string bytes) {
+    pieces[i] = std::move(bytes);
+    return Status();
+  }));
+  Sha256Stream hash;
+  for (const std::string& piece : pieces) hash.Update(piece);
+  if (hash.Finish() == footer->gaps_sha256()) return {};
+  LACUNA_ASSIGN(const auto out, OpenTemporary(temp_dir));
+  return Download(table, footer, *out);
 }
 
 }  // namespace lacuna::publish

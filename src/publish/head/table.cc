@@ -42,7 +42,10 @@ Result<net::HeadReply> Table::Latest() {
 }
 
 bool Table::IsHeadFreed(const Error& error) {
-  if (error.reason != Reason::kNotHere || last_head_ == 0) return false;
+  // While an origin is down, a blob that the others have freed is unreachable, and not missing.
+  const bool is_unreachable = error.reason == Reason::kOriginsUnreachable;
+  if ((error.reason != Reason::kNotHere && !is_unreachable) || last_head_ == 0) return false;
+  if (is_unreachable && !tier_.GetMembership({After(kHeadPatience)}).ok()) return false;
   const Result<net::Version> read = tier_.Resolve(name_, last_head_);
   return read.ok() ? read->expired && !read->dropped
                    : read.error().reason == Reason::kVersionExpired;

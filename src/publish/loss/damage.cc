@@ -1,11 +1,12 @@
 #include "publish/loss/damage.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <iterator>
 #include <map>
 
 #include "format/tree/page_search.h"
-#include "net/census_wire.h"
 
 namespace lacuna::publish {
 namespace {
@@ -34,6 +35,7 @@ Result<std::vector<Page::Child>> Walk(Table& table, Page::Child top, Damage& dam
       if (present[i]) {
         ids.push_back(level[i].page);
       } else {
+        if (damage.first_lost_page == Digest()) damage.first_lost_page = level[i].page;
         lost.push_back(std::move(level[i]));
       }
     }
@@ -70,25 +72,57 @@ Result<std::vector<Damage::Gap>> GapsOf(const std::vector<Page::Child>& lost,
 
 }  // namespace
 
-Result<std::vector<bool>> ArePresent(Table& table, const std::vector<net::BlobId>& blobs,
-                                     std::set<std::string>& silent) {
+bool IsAnswerOfLoss(const Error& error) {
+  return error.reason == Reason::kNotHere || error.reason == Reason::kCopiesDamaged ||
+         error.reason == Reason::kBadObject;
+}
+
+Result<net::CensusReply> TakeCensus(Table& table, const std::vector<net::BlobId>& blobs) {
   const std::string path = std::string(net::kCensusPrefix) + table.name();
-  // Few enough that an origin with a hard disk answers before the next is asked.
-  constexpr size_t kBlobsAtOnce = 1'024;
-  std::vector<bool> present;
-  while (present.size() < blobs.size()) {
-    const auto first = blobs.begin() + std::ssize(present);
-    const std::vector batch(first, first + std::min<ptrdiff_t>(blobs.end() - first, kBlobsAtOnce));
+  // Few enough that an origin with a hard disk reads their footers before the next is asked.
+  constexpr size_t kBlobsAtOnce = 256;
+  net::CensusReply census;
+  std::set<std::string> silent;
+  for (size_t done = 0; done < blobs.size(); done = census.present.size()) {
+    const auto part = std::span(blobs).subspan(done, std::min(blobs.size() - done, kBlobsAtOnce));
+    const std::vector batch(part.begin(), part.end());
     LACUNA_ASSIGN(const std::string body, table.tier().Post({}, path, net::EncodeBlobs(batch)));
     LACUNA_ASSIGN(const auto reply, net::FromJson<net::CensusReply>(body));
     if (reply.present.size() != batch.size()) {
       return Fail(Code::kUnavailable, Reason::kBadReply, "an origin's census has {} blobs, not {}",
                   reply.present.size(), batch.size());
     }
-    present.insert(present.end(), reply.present.begin(), reply.present.end());
+    census.present.insert(census.present.end(), reply.present.begin(), reply.present.end());
+    for (const size_t place : reply.suspect) census.suspect.insert(done + place);
     silent.insert(reply.silent.begin(), reply.silent.end());
   }
-  return present;
+  census.silent = {silent.begin(), silent.end()};
+  return census;
+}
+
+Error WhyUntold(Table& table, const net::BlobId& blob, const std::set<std::string>& silent) {
+  constexpr auto kPatience = std::chrono::seconds(10);
+  const auto ignore = [](size_t, const std::string&) { return Status(); };
+  const net::Limit limit{After(kPatience)};
+  Status read = table.tier().GetMetadata(table.name(), {&blob, 1}, ignore, limit);
+  if (read && blob.kind == net::BlobKind::kFile) {
+    const net::FileRange first_byte{blob.digest, 0, 1};
+    read = table.tier().ReadChunks(table.name(), {&first_byte, 1}, ignore, limit);
+  }
+  return Fail(Code::kMissing, Reason::kCouldNotTell,
+              "{}{} did not answer, or could not read a copy{}. Start the origins that are down, "
+              "`lacuna cluster forget` those that are gone, and mend what can't be read, or delete "
+              "it if it is beyond repair",
+              silent.size() == 1 ? "origin " : "origins ",
+              fmt::format("{}", fmt::join(silent, ", ")),
+              read ? "" : " (" + read.error().message + ")");
+}
+
+Result<std::vector<bool>> ArePresent(Table& table, const std::vector<net::BlobId>& blobs,
+                                     std::set<std::string>& silent) {
+  LACUNA_ASSIGN(net::CensusReply census, TakeCensus(table, blobs));
+  silent.insert(census.silent.begin(), census.silent.end());
+  return std::move(census.present);
 }
 
 uint64_t Damage::NamelessFiles() const {
@@ -110,7 +144,10 @@ Result<std::optional<format::Root>> RootIfLeft(Table& table, const net::Version&
 Result<Damage> SurveyPages(Table& table, const net::Version& version) {
   Damage damage;
   LACUNA_ASSIGN(damage.root, ReadRoot(table, version, damage.silent));
-  if (!damage.root) return damage;
+  if (!damage.root) {
+    damage.first_lost_page = version.token.root;
+    return damage;
+  }
   const format::Tree tree = damage.root->tree;
   if (tree.names) {
     LACUNA_ASSIGN(const auto lost, Walk(table, {.page = *tree.names}, damage));

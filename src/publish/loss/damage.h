@@ -8,11 +8,13 @@
 
 #include "format/root.h"
 #include "format/tree/page.h"
+#include "net/census_wire.h"
 #include "publish/head/table.h"
 
 namespace lacuna::publish {
 
-// "Lost" here means that no origin that answers has a sound copy.
+// "Lost" here means that no origin that answers has a sound copy. That is proof of a loss only if
+// `silent` is empty.
 struct Damage {
   // A lost page of the tree of files, with all that was below it.
   struct Gap {
@@ -28,7 +30,8 @@ struct Damage {
   std::vector<Gap> gaps;
   size_t lost_name_pages = 0;
   size_t lost_move_pages = 0;
-  std::set<std::string> silent;  // The origins that did not answer.
+  std::set<std::string> silent;  // The origins that did not answer, or can't read their copies.
+  Digest first_lost_page;        // The root or a page, if any is lost.
 
   size_t lost_pages() const { return gaps.size() + lost_name_pages + lost_move_pages; }
   bool has_lost_pages() const { return !root || lost_pages() > 0; }
@@ -38,6 +41,15 @@ struct Damage {
 
 // Whether a read or a commit may have failed so for want of a lost page.
 bool MayBeLoss(const Error& error);
+
+// Whether a read failed because the origins that answered have no sound bytes to give.
+bool IsAnswerOfLoss(const Error& error);
+
+// Asks the origins what their disks and their bucket have now.
+Result<net::CensusReply> TakeCensus(Table& table, const std::vector<net::BlobId>& blobs);
+// The could_not_tell for a blob which a census did not find, while those origins were silent. It
+// tries to read the blob, so that it can name the cause.
+Error WhyUntold(Table& table, const net::BlobId& blob, const std::set<std::string>& silent);
 
 // Whether some origin has each blob. Adds the origins that did not answer to `silent`.
 Result<std::vector<bool>> ArePresent(Table& table, const std::vector<net::BlobId>& blobs,
@@ -49,8 +61,8 @@ Result<std::optional<format::Root>> RootIfLeft(Table& table, const net::Version&
 // Reads every page of the version that is left.
 Result<Damage> SurveyPages(Table& table, const net::Version& version);
 
-// The names of the files that are lost, or are in a gap, in the version's order. It adds to
-// `damage.silent`.
+// The names of the files that a census does not find, or that are in a gap, in the version's order.
+// It adds to `damage.silent`. FindLost() in scrub.h gives proof.
 Result<std::vector<std::string>> ListLostFiles(Table& table, Damage& damage);
 // The names of those of the files that have lost their filters. `silent` is as in ArePresent().
 Result<std::set<std::string>> ListLostFilters(Table& table,

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "sync/store/s3.h"
+#include "sync/store/s3_errors.h"
 #include "sync/store/s3_writer.h"
 
 namespace lacuna::sync {
@@ -26,6 +27,11 @@ constexpr int kRoundsOfOwnFault = 10;
 // With a final '/'.
 std::string_view BucketOf(std::string_view url) {
   return url.substr(0, url.find('/', url.find("//") + 2) + 1);
+}
+
+Error WithThrottling(Error error) {
+  if (IsThrottled(error)) error.code = Code::kOverloaded;
+  return error;
 }
 
 template <typename Call>
@@ -58,15 +64,15 @@ class OriginBucket final : public origin::ObjectStore {
     };
     Result<std::string> bytes = Insisting(stop_.get_token(), read);
     // The fault is the object's own if it keeps failing while another is read in between. Silence
-    // says nothing of an object.
+    // says nothing of an object, and nor does throttling, which S3 does by prefix.
     const auto is_in_doubt = [&] {
-      return !bytes && Clock::now() - began < kOfOneRead.silence &&
+      return !bytes && Clock::now() - began < kOfOneRead.silence && !IsThrottled(bytes.error()) &&
              (bytes.error().code == Code::kUnavailable || bytes.error().code == Code::kDenied);
     };
     for (int round = 0; is_in_doubt() && reader_.ReadRange(OtherThan(object), 0, 1);
          bytes = read()) {
       if (++round < kRoundsOfOwnFault) continue;
-      return Error{Code::kCorrupt, bytes.error().reason, "can't be read, though the bucket works"};
+      return Error{Code::kIo, Reason::kUnreadable, bytes.error().message};
     }
     if (bytes) {
       const MutexLock lock(mutex_);
@@ -77,15 +83,16 @@ class OriginBucket final : public origin::ObjectStore {
     const auto bad = [&](const char* fault) { return Error{Code::kCorrupt, error.reason, fault}; };
     if (error.code == Code::kNotFound) return bad("is missing");
     if (error.code == Code::kConflict) return bad("has been changed");
-    return IsArchived(error) ? bad("is in archive storage") : error;
+    return IsArchived(error) ? bad("is in archive storage") : WithThrottling(error);
   }
 
   Result<std::vector<origin::ListedObject>> List(const std::string& folder) override {
-    LACUNA_ASSIGN(const std::vector<Object> objects,
-                  Insisting(stop_.get_token(), [&] { return reader_.List({.folder = folder}); }));
+    const Result<std::vector<Object>> objects = Insisting(
+        stop_.get_token(), [&] { return reader_.List({.folder = folder, .deep = true}); });
+    if (!objects) return WithThrottling(objects.error());
     std::vector<origin::ListedObject> listed;
-    listed.reserve(objects.size());
-    for (const Object& object : objects) listed.push_back({object.url, object.size, object.tag});
+    listed.reserve(objects->size());
+    for (const Object& object : *objects) listed.push_back({object.url, object.size, object.tag});
     return listed;
   }
 

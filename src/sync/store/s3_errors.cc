@@ -25,6 +25,8 @@ enum class Kind : uint8_t {
   kKey,
 };
 
+constexpr std::string_view kBusyAdvice = "the server stays busy, so try again later";
+
 struct KnownCode {
   std::string_view code;
   Kind kind;
@@ -124,6 +126,8 @@ Error Changed(const std::string& url) {
               "{} was overwritten while it was being copied", Printable(url));
 }
 
+bool IsThrottled(const Error& error) { return error.message.ends_with(kBusyAdvice); }
+
 Error ExplainError(const AwsError& error, const std::string& url, Access access) {
   const bool reads = access == Access::kRead;
   const auto cannot = [&](Code code, Reason reason, std::string_view advice) {
@@ -161,7 +165,7 @@ Error ExplainError(const AwsError& error, const std::string& url, Access access)
     case Kind::kArchived:
       return invalid("it is in archive storage, so restore it first");
     case Kind::kBusy:
-      return unreachable("the server stays busy, so try again later");
+      return unreachable(kBusyAdvice);
     case Kind::kUnknown:
       break;
   }

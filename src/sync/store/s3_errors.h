@@ -27,5 +27,7 @@ bool MayPass(const AwsError& error);
 
 Error ExplainError(const AwsError& error, const std::string& url, Access access);
 Error Changed(const std::string& url);
+// Whether ExplainError() made it of an answer such as 503 SlowDown.
+bool IsThrottled(const Error& error);
 
 }  // namespace lacuna::sync

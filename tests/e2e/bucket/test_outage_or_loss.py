@@ -54,14 +54,47 @@ def test_a_file_stays_whole_until_every_byte_of_an_object_is_read(bucket, make_t
     ticks.assert_reads_whole()
 
 
-def test_an_object_that_keeps_failing_is_bad(bucket, make_tier, intercept):
+def assert_could_not_tell(cluster, code):
+    lost = cluster.run("lost", "ticks", check=False)
+    assert (lost.returncode, lost.stdout) == (3, ""), lost.stderr
+    assert "[could_not_tell]" in lost.stderr and code in lost.stderr
+
+
+@pytest.mark.parametrize("refusal", [(500, "InternalError"), (403, "AccessDenied")])
+def test_an_object_that_keeps_failing_is_named_and_not_called_lost(
+    bucket, make_tier, intercept, refusal
+):
     cluster, ticks = make_tier(1, **bucket.settings())
     ticks.append(files=2)
     wait_until_cold(cluster)
-    rot(intercept, url := min(bucket.urls()))
-    wait_until(lambda: cluster.host.query(SQL)["reason"] == "bad_object", "the verdict")
+    url = min(bucket.urls())
+    intercept(lambda it: url[4:] == it.path and bytes_asked(it) > 1 and refusal)
+    reply = cluster.host.query(SQL)
+    assert reply["reason"] == "bucket_unreachable" and url in reply["message"]
+    wait_until(lambda: total(cluster, "bad_objects"), "the verdict")
     wait_until(lambda: url in problems(cluster), "the status to name the object")
-    assert len(cluster.run("lost", "ticks", check=False).stdout.splitlines()) == 1
+    assert_could_not_tell(cluster, refusal[1])
+    intercept(lambda _: None)
+    assert "nothing is lost" in cluster.run("lost", "ticks").stderr
+
+
+@pytest.mark.parametrize("refusal", [(503, "SlowDown"), (429, "TooManyRequests")])
+def test_a_prefix_that_is_throttled_is_not_bad_and_stops_no_other(
+    bucket, make_tier, intercept, append, refusal
+):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    ticks.append(files=6)
+    for table in ("calm", "also_calm"):
+        append(cluster, table, 1)
+    wait_until_cold(cluster)
+    assert cluster.host.rows("FROM calm") == [[1]]
+    intercept(lambda request: bytes_asked(request) and "/ticks/" in request.path and refusal)
+    assert cluster.host.query(SQL)["reason"] == "bucket_unreachable"
+    assert cluster.host.rows("FROM also_calm") == [[1]]
+    assert_could_not_tell(cluster, refusal[1])
+    assert total(cluster, "bad_objects") == 0
+    intercept(lambda _: None)
+    ticks.assert_latest()
 
 
 @pytest.mark.parametrize("origins", [1, 3])

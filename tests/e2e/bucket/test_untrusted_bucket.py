@@ -34,10 +34,14 @@ def test_a_bad_object_is_named_until_it_is_put_back(bucket, make_tier, fault):
     assert (reply["refused"], reply["reason"]) == ("missing", "bad_object")
     assert f"{url} {fault}" in reply["message"]
     wait_until(lambda: url in problems(cluster), "the status to name the object")
-    assert len(cluster.run("lost", "ticks", check=False).stdout.splitlines()) == 1
+    lost = cluster.run("lost", "ticks", check=False)
+    is_archived = fault == "is in archive storage"  # Its bytes are not gone.
+    assert (lost.returncode, len(lost.stdout.splitlines())) == ((3, 0) if is_archived else (0, 1))
+    assert not is_archived or f"{url} {fault}" in lost.stderr
 
     bucket.gate.heal()
     bucket.server.put(url, good)
+    assert "nothing is lost" in cluster.run("lost", "ticks").stderr
     ticks.assert_latest()
     wait_until(lambda: not problems(cluster), "the trouble to end")
 

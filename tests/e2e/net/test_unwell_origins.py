@@ -77,7 +77,7 @@ def test_a_query_says_that_data_is_lost(make_tier):
     last = cluster.origins[0]
     last.kill()
     message = cluster.host.query(SQL)["message"]
-    assert "the data is lost unless one of the 1 of 3" in message and last.address in message
+    assert "the 1 of 3 that are down may have one" in message and last.address in message
     assert "network" not in message
 
     last.start()

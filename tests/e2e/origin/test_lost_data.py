@@ -146,8 +146,9 @@ def test_files_on_three_destroyed_origins_are_listed_and_then_mended(make_tier, 
     gone = [origin for origin in cluster.origins if origin.name in doomed]
     for origin in gone:
         origin.destroy()
-    done = cluster.run("lost", lake.name)
-    assert done.stdout and all(origin.address in done.stderr for origin in gone)
+    done = cluster.run("lost", lake.name, check=False)
+    assert (done.returncode, done.stdout) == (3, "") and "[could_not_tell]" in done.stderr
+    assert ".parquet" in done.stderr and all(origin.address in done.stderr for origin in gone)
 
     for origin in gone:
         cluster.run("cluster", "forget", origin.address)
