@@ -335,11 +335,8 @@ std::optional<std::string> Input::Find(std::string_view key) const {
 std::unique_ptr<parquet::PageReader> Input::Pages(int row_group, int leaf) const {
   const auto group = reader_->RowGroup(row_group);
   const auto chunk = group->metadata()->ColumnChunk(leaf);
-  // Other writers have put several framings under this codec's name, which Arrow tells apart.
-  if (chunk->compression() != arrow::Compression::LZ4_HADOOP ||
-      metadata_->writer_version().application_ != "parquet-mr") {
+  if (chunk->compression() != arrow::Compression::LZ4_HADOOP)
     return group->GetColumnPageReader(leaf);
-  }
   int64_t start = chunk->data_page_offset();
   if (chunk->has_dictionary_page() && chunk->dictionary_page_offset() > 0) {
     start = std::min(start, chunk->dictionary_page_offset());
@@ -347,9 +344,13 @@ std::unique_ptr<parquet::PageReader> Input::Pages(int row_group, int leaf) const
   parquet::ReaderProperties properties;
   properties.enable_buffered_stream();
   properties.set_buffer_size(kReadBytes);
-  return HadoopLz4Pages(parquet::PageReader::Open(
-      properties.GetStream(ArrowFile(bytes_), start, chunk->total_compressed_size()),
-      chunk->num_values(), arrow::Compression::UNCOMPRESSED, properties, this->leaf(leaf)));
+  const auto stored = [&] {
+    return parquet::PageReader::Open(
+        properties.GetStream(ArrowFile(bytes_), start, chunk->total_compressed_size()),
+        chunk->num_values(), arrow::Compression::UNCOMPRESSED, properties, this->leaf(leaf));
+  };
+  // The writer's name does not tell the framing. Arrow knows the others that this codec has had.
+  return AreHadoopLz4Pages(stored()) ? HadoopLz4Pages(stored()) : group->GetColumnPageReader(leaf);
 }
 
 std::shared_ptr<parquet::ColumnReader> Input::Column(int row_group, int leaf) const {

@@ -31,8 +31,6 @@ struct Edits {
   // out. A type that the table can widen as it reads stays as it is.
   std::optional<std::vector<Field>> columns;
   std::vector<uint64_t> deleted_rows;  // places in the file, ascending and distinct
-  // Reads the file as 0.2.0 did, mistakes and all, to find the id that a table may have it under.
-  bool as_earlier_release = false;
 };
 
 }  // namespace lacuna::mend

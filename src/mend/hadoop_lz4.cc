@@ -97,4 +97,14 @@ std::unique_ptr<parquet::PageReader> HadoopLz4Pages(std::unique_ptr<parquet::Pag
   return std::make_unique<Pages>(std::move(stored));
 }
 
+bool AreHadoopLz4Pages(std::unique_ptr<parquet::PageReader> stored) {
+  try {
+    for (Pages pages(std::move(stored)); pages.NextPage() != nullptr;) {
+    }
+    return true;
+  } catch (const parquet::ParquetException&) {
+    return false;
+  }
+}
+
 }  // namespace lacuna::mend

@@ -38,7 +38,9 @@ Meaning MeaningOfPandasColumn(const Json& column) {
     const std::map<std::string, int64_t> units = {{"s", 1e9}, {"ms", 1e6}, {"us", 1e3}};
     return {Kind::kDuration, units.contains(detail) ? units.at(detail) : 1};
   }
-  return {TextOf(column, "pandas_type") == "datetimetz" ? Kind::kInstant : Kind::kNone};
+  const std::string kind = TextOf(column, "pandas_type");
+  return {.kind = kind == "datetimetz" ? Kind::kInstant : Kind::kNone,
+          .has_no_zone = kind == "datetime"};
 }
 
 void AddSparkLeaves(const Json& type, int depth, std::vector<Meaning>& leaves) {

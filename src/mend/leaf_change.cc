@@ -18,7 +18,7 @@ using Kind = Meaning::Kind;
 using Physical = parquet::Type;
 using Unit = LogicalType::TimeUnit;
 
-constexpr int kDigitsMax = 38;
+constexpr int64_t kFirstDayOf1900 = -25'567;
 constexpr int64_t kDayNanos = kDayMicros * 1000;
 constexpr int64_t kEndOfTime = std::numeric_limits<int64_t>::max();
 constexpr std::string_view kVersionsKey = "lacuna.versions";  // In a query's result.
@@ -57,6 +57,14 @@ std::string BigEndian(const arrow::Decimal128& number) {
   return bytes;
 }
 
+arrow::Decimal128 AsDecimal(format::Int128 number) {
+  return {static_cast<int64_t>(number >> 64), static_cast<uint64_t>(number)};
+}
+
+bool IsUtc(std::string_view zone) {
+  return zone == "UTC" || zone == "Etc/UTC" || zone == "GMT" || zone == "Z" || zone == "+00:00";
+}
+
 // Copied into the conversions that it makes, which outlive it.
 class Judge {
  public:
@@ -73,8 +81,7 @@ class Judge {
     if (logical_.is_date()) return OfDate();
     if (logical_.is_decimal() && leaf_.type_precision() > kDigitsMax) return OfWideDecimal();
     if (logical_.is_BSON()) return LeafChange{"BSON, now a BLOB", {}, Physical::BYTE_ARRAY};
-    // fastparquet stores a duration as a time of day.
-    if (meaning_.kind == Kind::kDuration && logical_.is_time() && Is(Physical::INT64)) {
+    if (IsDurationStoredAsTime()) {
       return OfDuration(NanosOf(As<parquet::TimeLogicalType>().time_unit()));
     }
     if (!logical_.is_none() && !logical_.is_int()) return std::nullopt;
@@ -112,7 +119,50 @@ class Judge {
     return false;
   }
 
+  bool HasUnmarkedInstants() const {
+    if (meaning_.kind != Kind::kNone || meaning_.has_no_zone || BySpark()) return false;
+    if (Is(Physical::INT96)) return ByHiveOutsideUtc();
+    return logical_.is_timestamp() && As<parquet::TimestampLogicalType>().is_from_converted_type();
+  }
+
+  std::optional<LeafChange> ToHold(const IntegerRange& stored) const {
+    const std::optional<IntegerRange> allowed = AllowedRange(leaf_);
+    if (!allowed || allowed->Holds(stored) || IsDurationStoredAsTime()) return std::nullopt;
+    if (logical_.is_time()) RefuseTimeOfDay();
+    // Readers disagree on what such an integer is: some cut it, and some give null.
+    if (logical_.is_int()) {
+      Refuse(std::format("the value {}, though its type is for {} to {}",
+                         static_cast<int64_t>(stored.min < allowed->min ? stored.min : stored.max),
+                         static_cast<int64_t>(allowed->min), static_cast<int64_t>(allowed->max)),
+             "write it as a wider integer");
+    }
+    if (!RangeOfDigits(kDigitsMax).Holds(stored)) RefuseDigits();
+    // Two widths only, so that the files of one writer tend to agree.
+    constexpr int kDigitsOfInt64 = 18;
+    const bool is_short = RangeOfDigits(kDigitsOfInt64).Holds(stored);
+    const int digits = is_short ? kDigitsOfInt64 : kDigitsMax;
+    return LeafChange{
+        std::format("decimals of more than the {} digits that it declares, now DECIMAL({},{})",
+                    leaf_.type_precision(), digits, leaf_.type_scale()),
+        LogicalType::Decimal(digits, leaf_.type_scale()),
+        is_short ? Physical::INT64 : Physical::FIXED_LEN_BYTE_ARRAY, is_short ? -1 : 16,
+        [&leaf = leaf_, is_short](std::string_view bytes) {
+          const format::Int128 number = StoredInteger(leaf, bytes);
+          return is_short ? BytesOf(static_cast<int64_t>(number)) : BigEndian(AsDecimal(number));
+        }};
+  }
+
  private:
+  // As fastparquet does.
+  bool IsDurationStoredAsTime() const {
+    return meaning_.kind == Kind::kDuration && logical_.is_time() && Is(Physical::INT64);
+  }
+
+  [[noreturn]] void RefuseTimeOfDay() const {
+    Refuse("a time of day before 00:00 or after 24:00",
+           "write it as a duration or a timestamp, or with null for those times");
+  }
+
   bool Is(Physical::type type) const { return leaf_.physical_type() == type; }
 
   template <typename Logical>
@@ -151,7 +201,6 @@ class Judge {
 
   // Before 1900 the old and new libraries also disagree on the offsets of zones.
   int64_t FromLegacyInstant(int64_t value, int64_t per_day, bool in_utc) const {
-    constexpr int64_t kFirstDayOf1900 = -25'567;
     const int64_t day = FloorDivide(value, per_day);
     if (day >= kFirstDayOf1900) return value;
     if (!in_utc ||
@@ -162,9 +211,12 @@ class Judge {
     return value;
   }
 
-  bool WrittenInUtc() const {
-    const std::string zone = SparkKey("timeZone").value_or("");
-    return zone == "UTC" || zone == "Etc/UTC" || zone == "GMT" || zone == "Z" || zone == "+00:00";
+  bool WrittenInUtc() const { return IsUtc(SparkKey("timeZone").value_or("")); }
+
+  // In UTC, Hive's clock is the stored one. Arrow passes on the keys of the files that it has read.
+  bool ByHiveOutsideUtc() const {
+    const std::optional<std::string> zone = input_.Find(kHiveZoneKey);
+    return zone && !IsUtc(*zone) && !input_.Find(kArrowKey);
   }
 
   template <typename T, typename Convert>
@@ -177,9 +229,15 @@ class Judge {
   }
 
   std::optional<LeafChange> OfInt96() const {
+    const bool has_legacy_offsets = meaning_.kind == Kind::kInstant && ByHiveOutsideUtc() &&
+                                    input_.Find(kHiveLegacyZonesKey) == "true";
     const auto read = [*this, legacy = HasLegacyCalendar(), hive = HasHivesLegacyCalendar(),
-                       utc = WrittenInUtc()](auto bytes) {
+                       utc = WrittenInUtc(), has_legacy_offsets](auto bytes) {
       Int96 value = ReadInt96(bytes);
+      if (has_legacy_offsets && FloorDivide(value.micros, kDayMicros) < kFirstDayOf1900) {
+        Refuse("times before 1900 that Hive moved to UTC by its legacy rules for zones",
+               "write it again with hive.parquet.timestamp.write.legacy.conversion.enabled=false");
+      }
       if (hive && FloorDivide(value.micros, kDayMicros) < kFirstGregorianDay) {
         Refuse("times before 1582-10-15 in Hive's legacy calendar",
                "write it again as text, or with null for those times");
@@ -325,11 +383,13 @@ class Judge {
               return BytesOf(Load<int32_t>(bytes) != 0);
             }};
       case Kind::kTimeOfDay:
-        return LeafChange{"times of day that were stored as integers",
-                          LogicalType::Time(false, Unit::MICROS), Physical::INT64, -1,
-                          [micros = meaning_.unit_nanos / 1000](auto bytes) {
-                            return BytesOf(Load<int32_t>(bytes) * micros);
-                          }};
+        return LeafChange{
+            "times of day that were stored as integers", LogicalType::Time(false, Unit::MICROS),
+            Physical::INT64, -1, [*this](std::string_view bytes) {
+              const int64_t time = Load<int32_t>(bytes) * (meaning_.unit_nanos / 1000);
+              if (time < 0 || time > kDayMicros) RefuseTimeOfDay();
+              return BytesOf(time);
+            }};
       default:
         return std::nullopt;
     }
@@ -343,8 +403,7 @@ class Judge {
     return {"128-bit integers, now DECIMAL(38,0)", LogicalType::Decimal(kDigitsMax, 0),
             Physical::FIXED_LEN_BYTE_ARRAY, 16, [*this](std::string_view bytes) {
               const auto number = Load<format::Int128>(bytes);
-              const arrow::Decimal128 decimal(static_cast<int64_t>(number >> 64),
-                                              static_cast<uint64_t>(number));
+              const arrow::Decimal128 decimal = AsDecimal(number);
               const arrow::Decimal128 limit = arrow::Decimal128::GetMaxValue(kDigitsMax);
               const bool wrapped = number < 0 && meaning_.kind == Kind::kUnsignedInt128;
               if (wrapped || decimal > limit || decimal < -limit) RefuseDigits();
@@ -397,6 +456,15 @@ bool StatesLowestTime(const Input& input, int leaf) {
 }
 
 }  // namespace
+
+bool HasUnmarkedInstants(const Input& input, int leaf, const Meaning& meaning) {
+  return Judge(input, leaf, meaning).HasUnmarkedInstants();
+}
+
+std::optional<LeafChange> ToHoldValues(const Input& input, int leaf, const Meaning& meaning,
+                                       const IntegerRange& stored) {
+  return Judge(input, leaf, meaning).ToHold(stored);
+}
 
 void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning) {
   Judge(input, leaf, meaning).RefuseEndsOfTime();

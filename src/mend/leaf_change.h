@@ -11,6 +11,7 @@
 
 #include "mend/cells.h"
 #include "mend/meaning.h"
+#include "mend/stored_ranges.h"
 
 namespace lacuna::mend {
 
@@ -31,6 +32,16 @@ std::optional<LeafChange> ChangeOfLeaf(const Input& input, int leaf, const Meani
 // other leaf.
 std::optional<LeafChange> WithoutFalseZone(const parquet::ColumnDescriptor& leaf,
                                            const Meaning& meaning);
+
+// Whether the leaf has instants that the engine would take for local times, although neither
+// `meaning` nor Spark's keys call them instants. Parquet defines a timestamp with only the legacy
+// annotation as one, and Hive stores its INT96 times in UTC if it names its own zone.
+bool HasUnmarkedInstants(const Input& input, int leaf, const Meaning& meaning);
+
+// For a leaf whose `stored` values may lie outside its AllowedRange. A decimal gets more digits.
+// Empty if they all lie within. Throws Failure if no type of ours holds them.
+std::optional<LeafChange> ToHoldValues(const Input& input, int leaf, const Meaning& meaning,
+                                       const IntegerRange& stored);
 
 // Throws Failure if the leaf has a time or a duration that the engine would take for infinite.
 void RefuseEndsOfTime(const Input& input, int leaf, const Meaning& meaning);

@@ -26,8 +26,9 @@ struct Meaning {
   };
   Kind kind = Kind::kNone;
   int64_t unit_nanos = 1;
-  std::string frequency;   // of a period, as pandas names it
-  bool overrules = false;  // what the Parquet schema says
+  std::string frequency;     // of a period, as pandas names it
+  bool overrules = false;    // what the Parquet schema says
+  bool has_no_zone = false;  // If it is stored as a timestamp, that is a local one.
 };
 
 // For each top-level column, by name, the meaning of each of its leaves.
@@ -37,6 +38,8 @@ inline constexpr std::string_view kArrowKey = "ARROW:schema";
 inline constexpr std::string_view kPandasKey = "pandas";
 inline constexpr std::string_view kSparkKeyPrefix = "org.apache.spark.";
 inline constexpr std::string_view kHiveCalendarKey = "writer.date.proleptic";
+inline constexpr std::string_view kHiveZoneKey = "writer.time.zone";
+inline constexpr std::string_view kHiveLegacyZonesKey = "writer.zone.conversion.legacy";
 // Arrow's own version is left out, so that an upgrade alone does not make another file.
 inline constexpr std::string_view kOwnWriter = "lacuna publish";
 

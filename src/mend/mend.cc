@@ -67,14 +67,14 @@ Status KeepMetadata(const format::ByteSource& input, const Plan& plan, Mended& m
 
 Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
                     const std::function<Result<std::unique_ptr<File>>()>& create,
-                    const Edits& edits) {
+                    const Edits& edits, Reading reading) {
   LACUNA_ASSIGN(const std::vector<format::ByteRange> chunks, CheckPages(input, false));
   Mended mended;
   LACUNA_TRY(Catch([&]() -> Status {
     const Input parquet(input);
-    const Plan plan = PlanMending(parquet, edits);
+    const Plan plan = PlanMending(parquet, edits, reading, {threads_max});
     mended.is_blank = plan.leaves.empty() && parquet.rows() == 0;
-    mended.was_read_otherwise = plan.was_read_otherwise;
+    mended.other_readings = plan.other_readings;
     bool rewrite = plan.is_edited;
     for (const Finding& finding : plan.findings) {
       // Our own are in nanoseconds already, and an export must come back as it is.
@@ -82,7 +82,10 @@ Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
       mended.notes.push_back(finding.text);
       rewrite |= finding.kind != Kind::kRemark;
     }
-    if (!rewrite) return {};
+    if (!rewrite) {
+      mended.other_readings.erase(Reading::kOfRelease5);  // It took such a file as it is, too.
+      return {};
+    }
     LACUNA_ASSIGN(mended.file, create());
     WriteMended(parquet, plan, chunks, threads_max, *mended.file);
     // A table format's schema says what its columns mean, whatever a file does.
@@ -97,7 +100,8 @@ Result<std::vector<std::string>> FindMisreadings(const format::ByteSource& seale
   const Status planned = Catch([&] {
     const Input parquet(sealed);
     const Edits none;
-    for (const Finding& finding : PlanMending(parquet, none).findings) {
+    const Plan plan = PlanMending(parquet, none, Reading::kToday, {.trusts_statistics = true});
+    for (const Finding& finding : plan.findings) {
       const bool sealed_rightly =
           finding.duration_column &&
           footer.columns()[*finding.duration_column].type.find(kDurationType) != std::string::npos;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@
 #include "format/footer.h"
 #include "mend/edits.h"
 #include "mend/metadata.h"
+#include "mend/reading.h"
 
 namespace lacuna::mend {
 
@@ -23,19 +25,20 @@ struct Mended {
   // The writer's metadata, to be added to the file's footer once it is sealed. The file's id is
   // what a table knows its input by, so it must not depend on them.
   Entries entries;
-  bool is_blank = false;            // it has neither columns nor rows
-  bool was_read_otherwise = false;  // see Edits::as_earlier_release
+  bool is_blank = false;             // it has neither columns nor rows
+  std::set<Reading> other_readings;  // those that lack a rule which applies to the file
 };
 
 // The same input always gives the same bytes. Chunks that need no change are copied. `input` must
-// have passed format::CheckSealable. Fails with kInvalid: bad_checksum, unsupported_value,
-// timestamp_out_of_range or unreadable; or as `create` and its file do.
+// have passed format::CheckSealable. Fails with kInvalid: bad_checksum, bad_footer,
+// unsupported_value, timestamp_out_of_range or unreadable; or as `create` and its file do.
 Result<Mended> Mend(const format::ByteSource& input, size_t threads_max,
                     const std::function<Result<std::unique_ptr<File>>()>& create,
-                    const Edits& edits = {});
+                    const Edits& edits = {}, Reading reading = Reading::kToday);
 
-// A sentence for each way in which a file that was sealed without mending is misread. It reads the
-// footer, and only such chunks as have checksums or decide the matter. Fails only if `sealed` does.
+// A sentence for each way in which a file that was sealed without mending is misread. It believes
+// the writer's statistics, and reads the footer, and only such chunks as have checksums or decide
+// the matter. Fails only if `sealed` does.
 Result<std::vector<std::string>> FindMisreadings(const format::ByteSource& sealed,
                                                  const format::Footer& footer);
 

@@ -10,6 +10,7 @@
 #include <parquet/metadata.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <tuple>
 
 #include "base/bytes.h"
@@ -23,6 +24,7 @@
 #include "mend/cells.h"
 #include "mend/meaning.h"
 #include "mend/pandas_entry.h"
+#include "mend/without_columns.h"
 
 namespace lacuna::mend {
 namespace {
@@ -209,6 +211,32 @@ FieldPtr FieldOf(const SchemaPtr& schema, const std::string& name) {
   return schema ? schema->GetFieldByName(name) : nullptr;
 }
 
+// GeoParquet's entry has each geometry column's bounding box. It goes if no such column stays.
+void ForgetOtherGeometries(std::span<const ColumnOrigin> staying, Entries& entries) {
+  using Json = nlohmann::json;
+  const auto entry = entries.find("geo");
+  if (entry == entries.end()) return;
+  const auto is_shallow = [](int depth, Json::parse_event_t, const Json&) {
+    constexpr int kDepthMax = 200;  // Deeper JSON could overflow the stack as it is printed.
+    return depth <= kDepthMax;
+  };
+  Json geo = Json::parse(entry->second, is_shallow, false);
+  if (!geo.is_object() || !geo["columns"].is_object()) return;
+  auto& columns = geo["columns"].get_ref<Json::object_t&>();
+  const auto leaves = [&](const auto& column) {
+    return std::ranges::count(staying, column.first, &ColumnOrigin::name_in_input) == 0;
+  };
+  if (std::erase_if(columns, leaves) == 0) return;
+  if (columns.empty()) {
+    entries.erase(entry);
+    return;
+  }
+  Json& primary = geo["primary_column"];
+  if (!primary.is_string() || !columns.contains(primary.get<std::string>()))
+    primary = columns.begin()->first;
+  entry->second = geo.dump();
+}
+
 class Carrier {
  public:
   Carrier(std::string_view input, std::string_view output, std::span<const ColumnOrigin> columns)
@@ -230,6 +258,7 @@ class Carrier {
         carried_.left_out.push_back(std::format("the entry '{}'", Printable(entry.first)));
       return is_lost || entry.first == kArrowKey;
     });
+    ForgetOtherGeometries(columns_, entries);
     const SchemaPtr base = output_.declared ? output_.declared : plain_after_;
     if (!base) return std::move(carried_);
     for (const FieldPtr& field : base->fields()) fields_.push_back(Declare(field, zones));
@@ -300,7 +329,9 @@ std::set<std::string> KeysThatDiffer(const Entries& a, const Entries& b) {
   return keys;
 }
 
-Entries MergedEntries(std::span<const format::FooterPtr> inputs) {
+namespace {
+
+Entries AgreedEntries(std::span<const format::FooterPtr> inputs) {
   const format::Footer& first = *inputs.front();
   // Without these two, the entries that the inputs share are all that they agree on.
   if (format::FindKeyValue(first, kArrowKey).empty() &&
@@ -337,6 +368,15 @@ Entries MergedEntries(std::span<const format::FooterPtr> inputs) {
   });
   // Footers that Arrow can't read are compared byte for byte.
   return read.ok() ? entries : Entries();
+}
+
+}  // namespace
+
+Entries MergedEntries(std::span<const format::FooterPtr> inputs) {
+  Entries entries = AgreedEntries(inputs);
+  if (std::string names = LeftOutEntry(inputs); !names.empty())
+    entries[kLeftOutKey] = std::move(names);
+  return entries;
 }
 
 OrderedCategories FindOrderedCategories(const format::Footer& footer) {

@@ -7,9 +7,11 @@
 #include <utility>
 
 #include "base/text.h"
+#include "mend/annotations.h"
 #include "mend/declared_type.h"
 #include "mend/leaf_change.h"
 #include "mend/meaning.h"
+#include "mend/row_counts.h"
 #include "mend/variant.h"
 
 namespace lacuna::mend {
@@ -105,15 +107,20 @@ ColumnMeanings MeaningsOf(const Input& input) {
 // or go, so such a leaf's chunks can still be copied.
 class Planner {
  public:
-  Planner(const Input& input, const Edits& edits)
+  Planner(const Input& input, const Edits& edits, Reading reading, const RangeSearch& search)
       : input_(input),
         deleted_(edits.deleted_rows),
-        as_earlier_release_(edits.as_earlier_release),
+        reading_(reading),
+        annotations_(ReadAnnotations(input)),
+        ranges_(reading_ == Reading::kToday
+                    ? FindStoredRanges(input, search)
+                    : std::vector<IntegerRange>(input.metadata().num_columns())),
         scope_(edits.columns),
         metadata_(input.metadata()),
         undecodable_(metadata_.num_columns()) {}
 
   Plan Run() && {
+    if (reading_ == Reading::kToday) RefuseUncountedRows(input_);
     for (int i = 0; i < metadata_.num_row_groups(); ++i) Measure(i);
     if (std::ranges::any_of(plan_.row_groups, [](const auto& group) { return group.pieces > 1; })) {
       plan_.findings.push_back(
@@ -133,6 +140,11 @@ class Planner {
     for (column_ = 0; column_ < root.field_count(); ++column_) {
       const Node& column = *root.field(column_);
       TakeMeanings(meanings, column);
+      if (FollowsRuleAfter(Reading::kOfRelease5,
+                           annotations_.misleading_columns.contains(column_))) {
+        Found(Kind::kMisread,
+              "a type that its legacy annotation lacks or contradicts, now stated in full");
+      }
       AddField(column, column.name(), columns);
     }
     if (const auto pandas = input_.Find(kPandasKey); pandas && !scope_) {
@@ -283,10 +295,10 @@ class Planner {
     return std::exchange(leaf_types_, leaf_types_.subspan(1)).front();
   }
 
-  // Whether to follow a rule that applies, and that 0.2.0 lacked.
-  bool FollowsLaterRule(bool applies) {
-    plan_.was_read_otherwise = plan_.was_read_otherwise || applies;
-    return applies && !as_earlier_release_;
+  // Whether to follow a rule that applies, and that the releases up to `last_without` lacked.
+  bool FollowsRuleAfter(Reading last_without, bool applies) {
+    if (applies) plan_.other_readings.insert(last_without);
+    return applies && reading_ > last_without;
   }
 
   // Writers older than Parquet's variant leave its group without an annotation.
@@ -295,9 +307,10 @@ class Planner {
     if (group.FieldIndex("metadata") < 0) return false;
     if (!leaf_types_.empty()) return leaf_types_.front() == "JSON";
     const Node& first = *group.field(0);
-    return FollowsLaterRule(!first.is_group() && group.FieldIndex("value") >= 0 &&
-                            !KnownType(first) &&
-                            meanings_[next_leaf_].kind == Meaning::Kind::kVariant);
+    return FollowsRuleAfter(Reading::kOfRelease2,
+                            !first.is_group() && group.FieldIndex("value") >= 0 &&
+                                !KnownType(first) &&
+                                meanings_[next_leaf_].kind == Meaning::Kind::kVariant);
   }
 
   NodePtr Rebuild(const Node& node, const std::string& name) {
@@ -354,7 +367,7 @@ class Planner {
   NodePtr RebuildList(const GroupNode& list, const GroupNode& repeated, const std::string& name) {
     NodePtr inner;
     if (repeated.field_count() != 1 || repeated.logical_type()->is_list() ||
-        FollowsLaterRule(repeated.logical_type()->is_map())) {
+        FollowsRuleAfter(Reading::kOfRelease2, repeated.logical_type()->is_map())) {
       inner = Rebuild(repeated, repeated.name());
     } else if (repeated.name() == "array" || repeated.name() == list.name() + "_tuple" ||
                repeated.field(0)->is_repeated()) {
@@ -405,22 +418,39 @@ class Planner {
         (type.starts_with("TIMESTAMP") && stored.physical_type() == parquet::Type::INT96)) {
       meanings_[leaf] = {Meaning::Kind::kInstant, 1, "", true};
     }
-    if (!as_earlier_release_) RefuseEndsOfTime(input_, leaf, meanings_[leaf]);
+    // A table format's schema says whether there is a zone.
+    if (FollowsRuleAfter(Reading::kOfRelease5,
+                         type.empty() && HasUnmarkedInstants(input_, leaf, meanings_[leaf])))
+      meanings_[leaf].kind = Meaning::Kind::kInstant;
+    if (reading_ > Reading::kOfRelease2) RefuseEndsOfTime(input_, leaf, meanings_[leaf]);
     std::optional<LeafChange> found = WithoutFalseZone(stored, meanings_[leaf]);
-    if (!FollowsLaterRule(found.has_value())) found = ChangeOfLeaf(input_, leaf, meanings_[leaf]);
+    if (!FollowsRuleAfter(Reading::kOfRelease2, found.has_value()))
+      found = ChangeOfLeaf(input_, leaf, meanings_[leaf]);
+    if (auto wider = ToHoldValues(input_, leaf, meanings_[leaf], ranges_[leaf]);
+        FollowsRuleAfter(Reading::kOfRelease5, wider.has_value())) {
+      found = std::move(wider);
+    }
     if (found) Found(Kind::kMisread, found->what, found->is_duration);
     LeafChange change = found.value_or(
         LeafChange{"", KnownType(node), stored.physical_type(), stored.type_length()});
+    // Arrow would mark a legacy time of day as in UTC, but neither it nor the engine reads it so.
+    const bool is_legacy_time =
+        stored.logical_type()->is_time() && annotations_.legacy_leaves.contains(leaf);
+    if (FollowsRuleAfter(Reading::kOfRelease5, is_legacy_time && !found && type.empty())) {
+      change.logical = LogicalType::Time(
+          false, static_cast<const parquet::TimeLogicalType&>(*change.logical).time_unit());
+    }
     if (auto declared = ToDeclaredType(change, type, stored.path()->ToDotString())) {
       change = *std::move(declared);
       plan_.is_edited = true;
     }
     const LowestTime lowest = FindLowestTime(input_, leaf, meanings_[leaf]);
-    if (FollowsLaterRule(lowest == LowestTime::kTime)) plan_.has_real_lowest_time = true;
+    if (FollowsRuleAfter(Reading::kOfRelease2, lowest == LowestTime::kTime))
+      plan_.has_real_lowest_time = true;
     if (lowest == LowestTime::kUnknown) {
       Found(Kind::kRemark, "the lowest 64-bit time, which is pandas' NaT if fastparquet wrote it");
     }
-    const bool marks_nulls = FollowsLaterRule(lowest == LowestTime::kNull);
+    const bool marks_nulls = FollowsRuleAfter(Reading::kOfRelease2, lowest == LowestTime::kNull);
     if (marks_nulls) Found(Kind::kMisread, "pandas' NaT stored as a number, now null");
     const bool copied = !change.conversion && !marks_nulls && undecodable_[leaf].empty();
     const auto read = [&input = input_, leaf, marks_nulls,
@@ -458,7 +488,9 @@ class Planner {
 
   const Input& input_;
   const std::span<const uint64_t> deleted_;
-  const bool as_earlier_release_;
+  const Reading reading_;
+  const Annotations annotations_;
+  const std::vector<IntegerRange> ranges_;  // by leaf; earlier releases found none
   // What the present struct's fields may be; absent for anything.
   std::optional<std::span<const Field>> scope_;
   std::span<const Field> inner_fields_;      // of the present field's structs that are to come
@@ -473,6 +505,9 @@ class Planner {
 
 }  // namespace
 
-Plan PlanMending(const Input& input, const Edits& edits) { return Planner(input, edits).Run(); }
+Plan PlanMending(const Input& input, const Edits& edits, Reading reading,
+                 const RangeSearch& search) {
+  return Planner(input, edits, reading, search).Run();
+}
 
 }  // namespace lacuna::mend

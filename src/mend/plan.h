@@ -7,11 +7,14 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "mend/cells.h"
 #include "mend/edits.h"
+#include "mend/reading.h"
+#include "mend/stored_ranges.h"
 
 namespace lacuna::mend {
 
@@ -44,11 +47,12 @@ struct Plan {
   std::vector<Leaf> leaves;
   std::vector<RowGroup> row_groups;   // for each of the input's
   bool is_edited = false;             // the edits change something
-  bool was_read_otherwise = false;    // see Edits::as_earlier_release
+  std::set<Reading> other_readings;   // as in Mended
   bool has_real_lowest_time = false;  // see format::kLowestTimeKey
 };
 
 // The arguments must outlive the plan. Throws Failure, and what Arrow throws.
-Plan PlanMending(const Input& input, const Edits& edits);
+Plan PlanMending(const Input& input, const Edits& edits, Reading reading,
+                 const RangeSearch& search);
 
 }  // namespace lacuna::mend

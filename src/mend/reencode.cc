@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <ranges>
 #include <string>
 #include <utility>
@@ -14,6 +15,7 @@
 #include "format/parquet/relocate.h"
 #include "format/parquet/seal_record.h"
 #include "format/parquet/thrift.h"
+#include "mend/patchwork.h"
 #include "mend/shrink.h"
 
 namespace lacuna::mend {
@@ -22,10 +24,6 @@ namespace {
 namespace thrift = format::thrift;
 namespace metadata = format::column_metadata;
 using thrift::Field;
-
-// In a footer. Its value is the source's id, and then a hash of the schema and chunks that it
-// speaks of, since other programs copy entries into files of their own.
-constexpr std::string_view kSourceKey = "lacuna.source";
 
 // The fields of a ColumnMetaData that depend on the encoding. The others describe the values.
 constexpr std::array kEncodingFields = {metadata::kEncodings,
@@ -37,17 +35,6 @@ constexpr std::array kEncodingFields = {metadata::kEncodings,
                                         metadata::kDictionaryPageOffset,
                                         metadata::kEncodingStats};
 
-// One chunk of the new file.
-struct Piece {
-  format::ByteRange range;  // in the input, or among the new chunks
-  Digest sha256;
-  uint64_t xxh3 = 0;
-  std::string thrift;   // empty if the chunk is kept
-  uint64_t offset = 0;  // in the new file
-
-  bool is_new() const { return !thrift.empty(); }
-};
-
 std::string ContentsOf(const format::Footer& footer,
                        const std::function<uint64_t(uint32_t)>& xxh3) {
   ByteWriter out;
@@ -55,16 +42,6 @@ std::string ContentsOf(const format::Footer& footer,
   for (const format::FileColumn& column : footer.columns()) out.String(column.type);
   for (uint32_t i = 0; i < footer.chunk_count(); ++i) out.U64(xxh3(i));
   return Sha256(out.view()).Hex();
-}
-
-Field FieldOf(std::string_view encoded_struct, int16_t id) {
-  const std::vector<Field> fields = thrift::Fields(encoded_struct);
-  const auto found = std::ranges::find(fields, id, &Field::id);
-  return found == fields.end() ? Field() : *found;
-}
-
-std::string_view MetadataOf(std::string_view chunk) {
-  return FieldOf(chunk, format::column_chunk::kMetadata).value;
 }
 
 // The ColumnChunk `old`, with the encoding of `fresh`.
@@ -85,110 +62,6 @@ std::string WithEncodingOf(std::string_view old, std::string_view fresh) {
   chunk.End();
   return out;
 }
-
-// The new file. Only its new chunks are written anywhere. Reading it is thread-safe.
-class Patchwork {
- public:
-  Patchwork(format::ByteSource input, std::unique_ptr<File> new_chunks, std::vector<Piece> pieces)
-      : input_(std::move(input)), new_chunks_(std::move(new_chunks)), pieces_(std::move(pieces)) {
-    for (Piece& piece : pieces_) piece.offset = std::exchange(end_, end_ + piece.range.length);
-  }
-
-  void WriteFooter(const format::Footer& old) {
-    namespace file = format::file_metadata;
-    std::vector<Field> fields = thrift::Fields(old.file_metadata_thrift());
-    thrift::Writer writer(footer_);
-    for (const Field& field : fields) {  // Sealing has given it key-value entries.
-      if (field.id == file::kRowGroups) {
-        writer.StructList(field.id, old.row_group_count());
-        for (uint32_t group = 0; group < old.row_group_count(); ++group) WriteRowGroup(old, group);
-      } else if (field.id == file::kKeyValues) {
-        std::vector<format::Footer::KeyValue> pairs = old.key_values();
-        std::erase_if(pairs, [](const auto& pair) { return pair.key == kSourceKey; });
-        writer.StructList(field.id, pairs.size() + 1);
-        for (const auto& pair : pairs) footer_ += pair.thrift;
-        const std::string contents = ContentsOf(old, [&](uint32_t i) { return pieces_[i].xxh3; });
-        footer_ += format::EncodeKeyValue(kSourceKey, SourceOf(old).Hex() + contents);
-      } else if (field.id != format::kExtensionField) {
-        writer.Copy(field);
-      }
-    }
-    writer.End();
-    format::AppendFooterEnd(footer_);
-  }
-
-  Result<format::FooterPtr> Seal(const format::FileFacts& facts) const {
-    std::vector<format::Chunk> chunks;
-    chunks.reserve(pieces_.size());
-    for (const Piece& piece : pieces_)
-      chunks.push_back({piece.offset, piece.range.length, piece.sha256, piece.xxh3});
-    return format::SealChunks(footer_, std::move(chunks), facts);
-  }
-
-  uint64_t size() const { return end_ + footer_.size(); }
-
-  Status Read(uint64_t offset, std::span<char> buffer) const {
-    while (!buffer.empty()) {
-      LACUNA_ASSIGN(const size_t count, ReadSome(offset, buffer));
-      offset += count;
-      buffer = buffer.subspan(count);
-    }
-    return {};
-  }
-
- private:
-  Result<size_t> ReadSome(uint64_t offset, std::span<char> buffer) const {
-    if (offset < format::kParquetMagic.size())
-      return format::kParquetMagic.copy(buffer.data(), buffer.size(), offset);
-    if (offset >= end_) return footer_.copy(buffer.data(), buffer.size(), offset - end_);
-    const Piece& piece = *(std::ranges::upper_bound(pieces_, offset, {}, &Piece::offset) - 1);
-    const uint64_t within = offset - piece.offset;
-    buffer = buffer.first(std::min<uint64_t>(buffer.size(), piece.range.length - within));
-    const uint64_t from = piece.range.offset + within;
-    LACUNA_TRY(piece.is_new() ? new_chunks_->Read(from, buffer) : input_.read(from, buffer));
-    return buffer.size();
-  }
-
-  void WriteRowGroup(const format::Footer& old, uint32_t group) {
-    std::string chunks;
-    int64_t stored_bytes = 0;
-    int64_t decoded_bytes = 0;
-    for (uint32_t leaf = 0; leaf < old.leaf_count(); ++leaf) {
-      const uint32_t index = old.chunk_index(group, leaf);
-      const Piece& piece = pieces_[index];
-      const std::string_view chunk = piece.is_new() ? piece.thrift : old.chunk_thrift(index);
-      const uint64_t described_at =
-          piece.is_new() ? format::kParquetMagic.size() : piece.range.offset;
-      format::AppendMovedChunk(chunk, {described_at, piece.range.length}, piece.offset, chunks);
-      stored_bytes += static_cast<int64_t>(piece.range.length);
-      decoded_bytes += std::clamp<int64_t>(
-          thrift::Integer(FieldOf(MetadataOf(chunk), metadata::kTotalUncompressedSize)), 0,
-          int64_t{1} << 40);
-    }
-    thrift::Writer writer(footer_);
-    for (const Field& field : thrift::Fields(old.row_group_thrift(group))) {
-      if (field.id == format::row_group::kColumns) {
-        writer.StructList(field.id, old.leaf_count());
-        footer_ += chunks;
-      } else if (field.id == format::row_group::kTotalByteSize) {
-        writer.I64(field.id, decoded_bytes);
-      } else if (field.id == format::row_group::kTotalCompressedSize) {
-        writer.I64(field.id, stored_bytes);
-      } else if (field.id == format::row_group::kFileOffset) {
-        writer.I64(field.id, static_cast<int64_t>(pieces_[old.chunk_index(group, 0)].offset));
-      } else if (field.id != format::kExtensionField) {
-        writer.Copy(field);
-      }
-    }
-    writer.End();
-  }
-
-  const format::ByteSource input_;
-  const std::unique_ptr<File> new_chunks_;
-  std::vector<Piece> pieces_;
-  uint64_t end_ = format::kParquetMagic.size();  // of the chunks
-  std::string footer_;
-};
 
 // Takes new chunks in any order. Thread-safe.
 class Spill {
@@ -261,8 +134,17 @@ Result<std::optional<Reencoded>> EncodeBy(
   if (!new_chunks) return std::nullopt;
   Reencoded result;
   for (const Piece& piece : pieces) result.changed.push_back(piece.is_new());
-  const auto file = std::make_shared<Patchwork>(input, std::move(new_chunks), std::move(pieces));
-  file->WriteFooter(footer);
+  std::vector<std::string> key_values;
+  for (const format::Footer::KeyValue& pair : footer.key_values()) {
+    if (pair.key != kSourceKey) key_values.emplace_back(pair.thrift);
+  }
+  const std::string contents = ContentsOf(footer, [&](uint32_t i) { return pieces[i].xxh3; });
+  key_values.push_back(format::EncodeKeyValue(kSourceKey, SourceOf(footer).Hex() + contents));
+  std::vector<uint32_t> columns(footer.columns().size());
+  std::iota(columns.begin(), columns.end(), 0);
+  const auto file = std::make_shared<Patchwork>(input, std::move(columns), std::move(new_chunks),
+                                                std::move(pieces));
+  file->WriteFooter(footer, key_values);
   LACUNA_ASSIGN(result.footer, file->Seal(facts));
   result.bytes = {file->size(), std::bind_front(&Patchwork::Read, file)};
   return result;
@@ -301,7 +183,6 @@ Result<std::string> WithEntries(const format::Footer& footer, const Entries& ent
   std::erase_if(kept, [&](const auto& pair) {
     return entries.contains(std::string(pair.key)) || pair.key == kSourceKey;
   });
-  const std::string contents = ContentsOf(footer, [&](uint32_t i) { return footer.chunk(i).xxh3; });
   std::string out;
   thrift::Writer writer(out);
   for (const Field& field : thrift::Fields(footer.file_metadata_thrift())) {
@@ -312,7 +193,7 @@ Result<std::string> WithEntries(const format::Footer& footer, const Entries& ent
     writer.StructList(field.id, kept.size() + entries.size() + 2);
     for (const auto& pair : kept) out += pair.thrift;
     for (const auto& [key, value] : entries) out += format::EncodeKeyValue(key, value);
-    out += format::EncodeKeyValue(kSourceKey, SourceOf(footer).Hex() + contents);
+    out += SourceEntry(SourceOf(footer), footer);
     out += format::EncodeKeyValue(format::kSealKey, layout.seal.value_or(""));
   }
   writer.End();
@@ -320,11 +201,16 @@ Result<std::string> WithEntries(const format::Footer& footer, const Entries& ent
   return out;
 }
 
+std::string SourceEntry(const Digest& source, const format::Footer& footer) {
+  const std::string contents = ContentsOf(footer, [&](uint32_t i) { return footer.chunk(i).xxh3; });
+  return format::EncodeKeyValue(kSourceKey, source.Hex() + contents);
+}
+
 Digest SourceOf(const format::Footer& footer) {
   const auto pair =
       std::ranges::find(footer.key_values(), kSourceKey, &format::Footer::KeyValue::key);
   if (pair == footer.key_values().end()) return footer.id();
-  const std::string_view value = thrift::Binary(FieldOf(pair->thrift, format::key_value::kValue));
+  const std::string_view value = format::ValueOf(*pair);
   const std::string contents = ContentsOf(footer, [&](uint32_t i) { return footer.chunk(i).xxh3; });
   if (!value.ends_with(contents)) return footer.id();
   return Digest::FromHex(value.substr(0, value.size() - contents.size())).value_or(footer.id());

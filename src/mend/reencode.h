@@ -5,6 +5,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/file.h"
@@ -37,6 +39,13 @@ Result<std::optional<Reencoded>> Reencode(
 Result<std::optional<Reencoded>> WithoutSplits(
     const format::ByteSource& input, const format::Footer& footer,
     const std::function<Result<std::unique_ptr<File>>()>& create);
+
+// In a footer. Its value is the source's id, and then a hash of the schema and chunks that it
+// speaks of, since other programs copy entries into files of their own.
+inline constexpr std::string_view kSourceKey = "lacuna.source";
+
+// That entry, encoded, for a file with the schema and chunks of `footer`.
+std::string SourceEntry(const Digest& source, const format::Footer& footer);
 
 // The id of the file that this one is a re-encoding of, or else its own. So an export counts as the
 // same data as the file that was published.

@@ -19,6 +19,7 @@
 #include "publish/merge/footer_kinds.h"
 #include "publish/merge/merge_files.h"
 #include "publish/merge/sort_files.h"
+#include "publish/merge/unread_columns.h"
 #include "publish/moved/sorted_moves.h"
 #include "publish/rows/parts.h"
 
@@ -182,11 +183,12 @@ Result<FileEntry> RunMerge(Table& table, const format::Root& root, const Merge& 
   if (merge.only_erases()) return files.front();
   LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(files));
   LACUNA_ASSIGN(const std::vector<FileEntry> parts, AsPublished(table, root.tree, files));
-  LACUNA_ASSIGN(const EditedFile merged,
+  LACUNA_ASSIGN(EditedFile merged,
                 merge.sorts
                     ? SortFiles(table, root, parts, footers, options.order, editor, threads,
                                 workspace, options.rewrite, known)
                     : MakeMerged(table, footers, JoinParts(parts, footers), threads, workspace));
+  LACUNA_TRY(LeaveOutUnreadColumns(root, files, merged));
   LACUNA_ASSIGN(const StoredFile stored,
                 UploadWithFilters(table, merged.sealed, threads, workspace));
   FileEntry output = DescribeMerged(files, *stored.footer, root);

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "format/parts.h"
+#include "mend/without_columns.h"
 #include "publish/input/second_reading.h"
 
 namespace lacuna::sync {
@@ -18,6 +19,8 @@ void Examine(const format::Root& head, const format::FileEntry& file, const form
   std::vector<std::string_view> names;
   for (const format::FileColumn& column : footer.columns()) names.emplace_back(column.name);
   for (const format::PartitionValue& value : file.partition) names.emplace_back(value.column);
+  const std::set<std::string> left_out = mend::LeftOutOf(footer);
+  names.insert(names.end(), left_out.begin(), left_out.end());
   std::erase(names, format::kPartColumn);
   bool misleads = false;
   for (const std::string_view name : names) {

@@ -25,6 +25,10 @@ inline constexpr int16_t kType = 1;
 inline constexpr int16_t kRepetition = 3;
 inline constexpr int16_t kName = 4;
 inline constexpr int16_t kNumChildren = 5;
+inline constexpr int16_t kConvertedType = 6;
+inline constexpr int16_t kScale = 7;
+inline constexpr int16_t kPrecision = 8;
+inline constexpr int16_t kLogicalType = 10;
 }  // namespace schema_element
 
 namespace key_value {
@@ -36,6 +40,7 @@ namespace row_group {
 inline constexpr int16_t kColumns = 1;
 inline constexpr int16_t kTotalByteSize = 2;
 inline constexpr int16_t kNumRows = 3;
+inline constexpr int16_t kSortingColumns = 4;
 inline constexpr int16_t kFileOffset = 5;
 inline constexpr int16_t kTotalCompressedSize = 6;
 inline constexpr int16_t kOrdinal = 7;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "publish/change/refit.h"
+#include "publish/input/dropped_columns.h"
 
 namespace lacuna::publish {
 
@@ -31,8 +32,12 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
     LACUNA_ASSIGN(const std::span<format::FileEntry> others, staying());
     LACUNA_TRY(schema.Refit([&] { return RefitColumns(table, root, change, files, others); }));
   }
+  // A writer stages a stale batch again, and would give up one that is in conflict.
+  const Code unsuited = change.is_fed ? Code::kStale : Code::kConflict;
   std::erase_if(files, [&](const StagedFile* file) {
-    return !problems.Check(file->source.native(), schema.Admit(*file));
+    return !problems.Check(file->source.native(),
+                           CheckDroppedColumns(root.dropped_columns, *file, unsuited)) ||
+           !problems.Check(file->source.native(), schema.Admit(*file));
   });
   problems.Check("the table's files", schema.CarryBounds(staying));
   Problems folders;

@@ -174,6 +174,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   for (const std::string& name : change_.columns.add) AwaitColumn(renamed, name);
   for (const auto& [name, type] : change_.partition_types) AwaitColumn(renamed, name);
   options.root = &renamed;
+  options.column_edits = change_.columns;
   options.order = order_;
   options.held = &held_;
   if (!KeepsEncoding()) {

@@ -11,6 +11,7 @@
 #include "format/token.h"
 #include "publish/columns/choices.h"
 #include "publish/columns/passed_names.h"
+#include "publish/input/dropped_columns.h"
 #include "publish/input/second_reading.h"
 
 namespace lacuna::publish {
@@ -359,6 +360,7 @@ Status SchemaChange::Admit(const StagedFile& file) {
   for (size_t i = 0; i < columns.size(); ++i) {
     const Column* known = is_new ? nullptr : FindFor(file, columns[i].name);
     if (is_new ? IsLeftOut(columns[i].name) : known == nullptr) continue;
+    if (!IsStored(columns[i])) continue;  // CheckDroppedColumns refuses the file.
     if (declared_ && Find(columns[i].name) == nullptr) continue;  // It only keeps the file's rows.
     const std::string name = known != nullptr ? known->name : columns[i].name;
     LACUNA_TRY(AdmitColumn(name, given[i]));

@@ -7,31 +7,48 @@
 
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
+#include "mend/meaning.h"
 
 namespace lacuna::publish {
 namespace {
 
 constexpr size_t kFootersAtOnce = 64;
 
-bool HasInt96(const format::Footer& footer, uint32_t column) {
+// Releases up to 0.5.0 stored legacy timestamps unconverted, and without a zone. Parquet defines
+// them as instants, and only Arrow's or pandas' entry can say otherwise.
+bool MayHaveInstants(const format::Footer& footer, uint32_t column) {
+  namespace ids = format::schema_element;
   constexpr int64_t kInt96 = 3;
-  return std::ranges::any_of(footer.column_schema_thrift(column), [](std::string_view element) {
-    return std::ranges::any_of(format::thrift::Fields(element), [](const auto& field) {
-      return field.id == format::schema_element::kType && format::thrift::Integer(field) == kInt96;
-    });
-  });
+  constexpr int64_t kTimestampMillis = 9;
+  constexpr int64_t kTimestampMicros = 10;
+  for (const std::string_view element : footer.column_schema_thrift(column)) {
+    bool is_legacy = false;
+    bool has_logical_type = false;
+    for (const format::thrift::Field& field : format::thrift::Fields(element)) {
+      if (field.id == ids::kType && format::thrift::Integer(field) == kInt96) return true;
+      has_logical_type = has_logical_type || field.id == ids::kLogicalType;
+      if (field.id != ids::kConvertedType) continue;
+      const int64_t converted = format::thrift::Integer(field);
+      is_legacy = converted == kTimestampMillis || converted == kTimestampMicros;
+    }
+    if (is_legacy && !has_logical_type && FindKeyValue(footer, mend::kArrowKey).empty() &&
+        FindKeyValue(footer, mend::kPandasKey).empty()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
 
 void AddSecondReadings(const format::Footer& footer, const format::FileFacts& facts,
                        StagedFile& file) {
-  const auto count = static_cast<uint32_t>(footer.columns().size());
+  const auto count = static_cast<uint32_t>(file.schema->columns.size());
   std::vector<std::pair<uint32_t, format::Bounds>> all = file.entry.bounds.All();
-  for (uint32_t column = 0; column < count; ++column) {
+  for (uint32_t column = 0; column < footer.columns().size(); ++column) {
     const std::string& type = footer.columns()[column].type;
     const bool whole = std::ranges::binary_search(facts.whole_columns, column);
-    if (!whole && !HasInt96(footer, column)) continue;
+    if (!whole && !MayHaveInstants(footer, column)) continue;
     format::Bounds bounds = format::Bounds::NoRows();
     for (const auto& row_group : facts.bounds) bounds = format::Union(bounds, row_group[column]);
     all.emplace_back(count + column,
@@ -62,7 +79,7 @@ std::optional<format::ColumnValues> ValuesOf(const format::FileEntry& file,
   format::ColumnValues values{footer.columns()[*place].type, format::Bounds::NoRows()};
   for (const format::Bounds& row_group : footer.bounds(*place))
     values.bounds = format::Union(values.bounds, row_group);
-  if (HasInt96(footer, *place)) values.second = values.bounds;
+  if (MayHaveInstants(footer, *place)) values.second = values.bounds;
   if (format::IsFloating(values.type) && !format::IsFloating(column.type))
     values.second = format::ConvertBounds(values.bounds, values.type, "BIGINT");
   return values;
@@ -80,7 +97,8 @@ Result<bool> IsAllInt96(Table& table, std::span<const format::FileEntry> all,
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table.Footers(batch));
     for (size_t i = 0; i < batch.size(); ++i) {
       const std::optional<uint32_t> place = format::SupplyingColumn(batch[i], *footers[i], column);
-      if (place ? !HasInt96(*footers[i], *place) : batch[i].PartitionValueOf(column) != nullptr) {
+      if (place ? !MayHaveInstants(*footers[i], *place)
+                : batch[i].PartitionValueOf(column) != nullptr) {
         return false;
       }
     }

@@ -28,8 +28,9 @@ std::optional<format::ColumnValues> ValuesOf(const format::FileEntry& file,
                                              const format::Footer& footer,
                                              const format::Column& column);
 
-// Whether every value that the files have in the column is stored as INT96. It reads footers until
-// it finds one that says otherwise.
+// Whether every value that the files have in the column is stored as INT96, or as a legacy
+// timestamp that an earlier release read without its zone. It reads footers until it finds one that
+// says otherwise.
 Result<bool> IsAllInt96(Table& table, std::span<const format::FileEntry> all,
                         const format::Column& column);
 

@@ -18,6 +18,7 @@
 #include "mend/reencode.h"
 #include "publish/columns/case_twins.h"
 #include "publish/input/description.h"
+#include "publish/input/dropped_columns.h"
 #include "publish/input/filter_upload.h"
 #include "publish/input/folder_values.h"
 #include "publish/input/reencoding.h"
@@ -40,6 +41,11 @@ struct Inspected {
   format::FooterPtr footer;
   format::FileFacts facts;
 };
+
+bool MayHaveBeenTakenEarlier(const Error& refusal) {
+  return refusal.reason == Reason::kTimestampOutOfRange ||
+         refusal.reason == Reason::kUnsupportedValue || refusal.reason == Reason::kBadFooter;
+}
 
 class Stager {
  public:
@@ -112,8 +118,9 @@ class Stager {
       if (waits_[i] != 0) waiting.push_back(i);
       const std::optional<StagedFile>& file = keyless_[i] ? keyless_[i] : staged_[i];
       if (!file || !seen.insert(file->schema.get()).second) continue;
-      for (const auto& column : file->schema->columns)
-        columns.emplace_back(column.name, column.type);
+      for (const auto& column : file->schema->columns) {
+        if (IsStored(column)) columns.emplace_back(column.name, column.type);
+      }
     }
     return ParallelFor(waiting.size(), workspace_.jobs, [&](size_t i) {
       keyless_[waiting[i]].reset();
@@ -145,7 +152,8 @@ class Stager {
     std::vector<std::pair<size_t, const StagedFile*>> earlier;
     std::vector<net::BlobId> blobs;
     for (size_t i = 0; options_.log != nullptr && i < inputs_.size(); ++i) {
-      if (const StagedFile* file = staged_[i] ? nullptr : options_.log->Find(inputs_[i])) {
+      const StagedFile* file = staged_[i] ? nullptr : options_.log->Find(inputs_[i]);
+      if (file != nullptr && CheckDroppedColumns(DroppedNames(*file), *file).ok()) {
         earlier.emplace_back(i, file);
         for (const Digest& id : file->entry.sealed_ids())
           blobs.push_back({net::BlobKind::kFile, id});
@@ -181,10 +189,12 @@ class Stager {
     const Result<mend::Mended> mended = Mend(input, original, fetched.edits);
     // An earlier release may have taken as it is a file that this one refuses, or writes again.
     const bool rewritten = mended.ok() && mended->file && !mended->notes.empty();
-    const bool refused = !mended.ok() && mended.error().reason == Reason::kTimestampOutOfRange;
+    const bool refused = !mended.ok() && MayHaveBeenTakenEarlier(mended.error());
     if (options_.has_unmended) {
-      if (refused || (mended.ok() && mended->was_read_otherwise)) {
-        LACUNA_ASSIGN(result, FindAsMendedEarlier(input, original, rewritten));
+      for (const auto reading : {mend::Reading::kOfRelease5, mend::Reading::kOfRelease2}) {
+        const bool differs = mended.ok() && mended->other_readings.contains(reading);
+        if (result || (!refused && !differs)) continue;
+        LACUNA_ASSIGN(result, FindAsMendedEarlier(input, original, reading, rewritten));
       }
       if (!result && (refused || (rewritten && options_.predates_mending))) {
         LACUNA_ASSIGN(result, FindUnmended(input, original, rewritten));
@@ -230,10 +240,18 @@ class Stager {
     const Result<EditedFile> sorted = Sort(sealed, *keys, *upload, staged);
     if (!accepted(sorted.status())) return {};
     if (sorted->file) sealed = sorted->sealed;
-    const format::ByteSource values = sealed.bytes;
-    if ((*upload || options_.keep_going) && !sorted->file && options_.should_reencode) {
-      LACUNA_TRY(Reencode(input, inspected->facts, sealed, staged));
+    const bool reencodes =
+        (*upload || options_.keep_going) && !sorted->file && options_.should_reencode;
+    format::FileFacts facts = sorted->file ? sorted->facts : inspected->facts;
+    const std::vector<std::string> dropped = DroppedNames(staged);
+    if (!CheckDroppedColumns(dropped, staged).ok()) {
+      LACUNA_ASSIGN(const bool restores,
+                    *upload ? IsLostAsItIs(input, facts, sealed, reencodes, staged) : false);
+      if (!restores && !accepted(LeaveOutDropped(dropped, schemas_, facts, sealed, staged)))
+        return {};
     }
+    const format::ByteSource values = sealed.bytes;
+    if (reencodes) LACUNA_TRY(Reencode(input, facts, sealed, staged));
     threads.reset();
     if (*upload) {
       const bool spread = IsToBeSpread(staged);
@@ -245,6 +263,26 @@ class Stager {
     }
     result = std::move(staged);
     return {};
+  }
+
+  std::vector<std::string> DroppedNames(const StagedFile& file) const {
+    return DroppedAfter(*options_.root, options_.column_edits, file);
+  }
+
+  // Whether the origins have lost a file that the table took before it dropped a column, and this
+  // one would be stored with the same bytes. Only those bytes mend the table's versions.
+  Result<bool> IsLostAsItIs(const InputFile& input, const format::FileFacts& facts,
+                            format::SealedFile sealed, bool reencodes, StagedFile staged) {
+    LACUNA_ASSIGN(const auto found,
+                  format::FindFiles(options_.root->tree, table_, {&input.name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named || named->id != staged.published_id()) return false;
+    const net::BlobId blob{net::BlobKind::kFile, named->entry.id};
+    LACUNA_ASSIGN(const std::vector<bool> present,
+                  table_.tier().AreStored(table_.name(), {&blob, 1}));
+    if (present.front()) return false;
+    if (reencodes) LACUNA_TRY(Reencode(input, facts, sealed, staged));
+    return staged.entry.id == named->entry.id;
   }
 
   // Its filters are made meanwhile, from `values`, since a stored re-encoding can't be read.
@@ -333,20 +371,22 @@ class Stager {
                                                  const format::ByteSource& original,
                                                  bool rewritten) {
     StagedFile staged;
-    if (!SealAndDescribe(input, original, {}, staged).ok()) return std::nullopt;
+    if (!format::CheckSealable(original).ok() || !SealAndDescribe(input, original, {}, staged).ok())
+      return std::nullopt;
     LACUNA_ASSIGN(const bool held, options_.has_unmended(staged));
     if (!held) return std::nullopt;
     NoteUnmended(input, rewritten);
     return staged;
   }
 
-  // Likewise, if it has them as 0.2.0 mended the file.
+  // Likewise, if it has them as an earlier release mended the file.
   Result<std::optional<StagedFile>> FindAsMendedEarlier(const InputFile& input,
                                                         const format::ByteSource& original,
-                                                        bool rewritten) {
+                                                        mend::Reading reading, bool rewritten) {
+    if (!format::CheckSealable(original).ok()) return std::nullopt;
     const auto create = [this] { return OpenTemporary(workspace_.temp_dir); };
     const Result<mend::Mended> earlier =
-        mend::Mend(original, ThreadsFor(input, total_bytes_), create, {.as_earlier_release = true});
+        mend::Mend(original, ThreadsFor(input, total_bytes_), create, {}, reading);
     if (!earlier.ok() && earlier.error().code == Code::kInvalid) return std::nullopt;
     LACUNA_TRY(earlier.status());
     LACUNA_ASSIGN(const format::ByteSource data,
@@ -399,7 +439,12 @@ class Stager {
                   format::SealedFile& sealed, StagedFile& staged) {
     LACUNA_ASSIGN(const bool wanted, options_.should_reencode(staged));
     if (!wanted) return {};
-    const auto stored = FindStoredReencoding(table_, options_.root->tree, staged);
+    auto stored = FindStoredReencoding(table_, options_.root->tree, staged);
+    // A column may have been dropped, or added again, since it was stored.
+    if (stored && !std::ranges::equal(stored->footer->columns(), sealed.footer->columns(), {},
+                                      &format::FileColumn::name, &format::FileColumn::name)) {
+      stored.reset();
+    }
     const auto smaller =
         stored ? stored
                : ReencodeAndProve(sealed, facts, ThreadsFor(input, in_hand_bytes_), workspace_);

@@ -13,6 +13,7 @@
 #include "publish/head/table.h"
 #include "publish/input/input_files.h"
 #include "publish/input/local_state.h"
+#include "publish/input/schema_change.h"
 #include "publish/input/spreader.h"
 #include "publish/input/staged_file.h"
 #include "publish/input/upload.h"
@@ -25,6 +26,7 @@ using StagedByName = std::unordered_map<std::string, StagedFile>;
 struct StageOptions {
   // The table, whose `column=value` folders count even above a file's name.
   const format::Root* root = nullptr;
+  ColumnEdits column_edits;  // The command's own, which decide what columns count as dropped.
   // They make the table's columns, so the folders just above their names give it some, as do dates
   // further up.
   bool first_files = false;

@@ -42,6 +42,7 @@ class GapFiller {
       // A file may have been staged in any of them.
       LACUNA_ASSIGN(const Originals::Orders orders, originals_.FindOrders());
       for (const SortOrder& order : orders.known) guesses_.push_back({order});
+      Originals::AddGuessesWithDropped(head_, guesses_);
       had_one_order_ = orders.are_all && orders.known.size() == 1;
       oldest_left_ = orders.oldest_left;
       choice = Choose();

@@ -32,6 +32,12 @@ format::Root AsOf(format::Root root, uint64_t number) {
 
 }  // namespace
 
+void Originals::AddGuessesWithDropped(const format::Root& head, std::vector<Guess>& guesses) {
+  if (head.dropped_columns.empty()) return;
+  for (const Guess& guess : std::vector(guesses))
+    guesses.push_back({guess.order, guess.had_other_encoding, /*had_dropped_columns=*/true});
+}
+
 Result<Originals> Originals::Find(Table& table, const PublishRequest& request, Snapshot head,
                                   const Workspace& workspace) {
   Originals originals(table, std::move(head), workspace);
@@ -109,6 +115,7 @@ Result<std::map<std::string, Restaged>> Originals::Restage(const Dates& dates, c
       properties[key] = value;
       if (value.empty()) properties.erase(key);
     }
+    if (guess.had_dropped_columns) request.start.value().root.dropped_columns.clear();
     if (guess.had_other_encoding)
       request.keep_encoding = !then.properties.contains(kKeepEncodingProperty);
     Result<std::vector<StagedFile>> files = Stage(request, uploads);

@@ -33,12 +33,17 @@ class Originals {
   struct Guess {
     std::optional<SortOrder> order;
     bool had_other_encoding = false;
+    // It came before the drop, or from a release up to 0.5.0, which stored dropped columns.
+    bool had_dropped_columns = false;
   };
   struct Orders {
     std::vector<SortOrder> known;
     bool are_all = true;
     uint64_t oldest_left = 0;  // The number of that version.
   };
+
+  // If `head` has dropped a column, adds each guess again, for a file that stored that column.
+  static void AddGuessesWithDropped(const format::Root& head, std::vector<Guess>& guesses);
 
   static Result<Originals> Find(Table& table, const PublishRequest& request, Snapshot head,
                                 const Workspace& workspace);

@@ -102,6 +102,7 @@ Result<Digest> Rebuilder::PublishedIdOf(const format::FileEntry& file,
     guesses = {{order}};
   }
   if (!given) return CannotMend(table_, file.name, "was not given");
+  Originals::AddGuessesWithDropped(root_, guesses);
   for (const Originals::Guess& guess : guesses) {
     LACUNA_ASSIGN(auto restaged,
                   originals_.Restage({{file.name, file.written_at}}, guess, /*uploads=*/false));

@@ -8,11 +8,11 @@ from support import odd_files
 SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata"
 
 
-def write_bare(path, rows, keys, **options):
+def write_bare(path, rows, keys, row_group_size=None, **options):
     """With these keys in the footer and no others, as a writer that is not Arrow leaves it."""
     rows = pa.table(rows)
     with pq.ParquetWriter(path, rows.schema, store_schema=False, **options) as writer:
-        writer.write_table(rows)
+        writer.write_table(rows, row_group_size)
         writer.add_key_value_metadata(keys)
     return path
 

@@ -58,6 +58,7 @@ def keep(publish):
     with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch, "cluster")) as cluster:
         publish(cluster, Path(scratch, "lake"))
         cluster.origin.kill()
+        (cluster.origin.data / "spare-room").unlink(missing_ok=True)  # 2 MiB that don't compress
         with tarfile.open(STORES / sys.argv[1], "w:xz") as archive:
             archive.add(cluster.origin.data, "origin")
             archive.add(Path(scratch, "lake"), "lake")

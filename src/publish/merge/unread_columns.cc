@@ -1,0 +1,26 @@
+#include "publish/merge/unread_columns.h"
+
+#include <algorithm>
+#include <set>
+
+#include "format/parts.h"
+#include "mend/without_columns.h"
+
+namespace lacuna::publish {
+
+Status LeaveOutUnreadColumns(const format::Root& root, std::span<const format::FileEntry> inputs,
+                             EditedFile& merged) {
+  const format::Footer& footer = *merged.sealed.footer;
+  // As in DescribeMerged, the output counts as written when its newest input was.
+  const auto& newest = *std::ranges::max_element(inputs, {}, &format::FileEntry::written_at);
+  const size_t own_columns = footer.columns().size() - (format::IsMixed(footer) ? 1 : 0);
+  std::set<uint32_t> unread;
+  for (uint32_t place = 0; place < own_columns; ++place) unread.insert(place);
+  for (const format::Column& column : root.columns) {
+    if (const auto place = format::SupplyingColumn(newest, footer, column)) unread.erase(*place);
+  }
+  if (unread.empty() || unread.size() == own_columns) return {};
+  return mend::LeaveOutColumns(unread, std::nullopt, merged.sealed, merged.facts);
+}
+
+}  // namespace lacuna::publish
