@@ -10,6 +10,7 @@
 #include "net/listing.h"
 #include "publish/input/filter_upload.h"
 #include "publish/input/upload.h"
+#include "publish/merge/join_files.h"
 #include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
@@ -50,8 +51,37 @@ class Merging {
           const Workspace& workspace)
       : table_(table), level_(level), decoder_(decoder), workspace_(workspace) {}
 
-  void Run(std::span<const FileEntry> inputs, size_t threads_max) {
-    const Result<bool> merged = Merge(inputs, threads_max);
+  void Run(std::span<const FileEntry> planned, size_t threads_max) {
+    const Result<std::vector<FileRun>> runs = RunsToMerge(planned);
+    if (!runs) Record(planned, runs.error());
+    for (const FileRun& run : runs ? *runs : std::vector<FileRun>()) {
+      const std::span<const FileEntry> inputs = planned.subspan(run.first, run.count);
+      Record(inputs, Merge(inputs, threads_max));
+    }
+  }
+
+  Result<LiveMerged> outcome() {
+    const MutexLock lock(mutex_);
+    return outcome_;
+  }
+
+ private:
+  // The plan goes by the tree alone, which does not say how files store their columns.
+  Result<std::vector<FileRun>> RunsToMerge(std::span<const FileEntry> planned) {
+    LACUNA_ASSIGN(const Snapshot head, table_.Open(""));
+    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(planned));
+    std::vector<FileRun> runs = RunsThatKeepChunks(head.root, planned, footers);
+    std::erase_if(runs, [&](const FileRun& run) {
+      return std::ranges::all_of(planned.subspan(run.first, run.count),
+                                 [](const FileEntry& file) { return file.stored_rows == 0; });
+    });
+    // A lone file is written again only if that alone keeps the same plan from coming back.
+    const auto is_lone = [](const FileRun& run) { return run.count == 1; };
+    if (!std::ranges::all_of(runs, is_lone)) std::erase_if(runs, is_lone);
+    return runs;
+  }
+
+  void Record(std::span<const FileEntry> inputs, const Result<bool>& merged) {
     const MutexLock lock(mutex_);
     if (!outcome_) return;
     if (!merged) {
@@ -63,18 +93,14 @@ class Merging {
     }
   }
 
-  Result<LiveMerged> outcome() {
-    const MutexLock lock(mutex_);
-    return outcome_;
-  }
-
- private:
   Result<bool> Merge(std::span<const FileEntry> inputs, size_t threads_max) {
     // The version of the plan may have expired by now.
     LACUNA_ASSIGN(const Snapshot head, table_.Open(""));
     LACUNA_ASSIGN(const std::vector<FileEntry> parts,
                   AsPublished(table_, head.root.tree, {inputs.begin(), inputs.end()}));
     LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(inputs));
+    if (RunsThatKeepChunks(head.root, inputs, footers).size() > 1)
+      return false;  // The columns have changed.
     Workspace share = workspace_;
     share.jobs = threads_max;
     LACUNA_ASSIGN(const DecodedMerge made,
@@ -127,7 +153,7 @@ Result<LiveMerged> MergeLive(Table& table, format::MergeLevel level, uint64_t si
   const std::optional<format::Live> live = LiveOf(head.root);
   if (!live) {
     return Fail(Code::kInvalid, Reason::kNotLive,
-                "{0} is not a live table; run `lacuna live {0}`, or `lacuna compact {0}`",
+                "{0} is not a live table; run `lacuna live {0} --on`, or `lacuna compact {0}`",
                 table.name());
   }
   LACUNA_ASSIGN(const format::LivePlan plan,

@@ -36,6 +36,7 @@ Result<std::vector<FileEntry>> InputsIn(const Tree& tree, const LiveMerge& merge
   LACUNA_ASSIGN(const auto first, search.Find<Page::File>(tree.files, {&key, 1}));
   if (first.front() == nullptr) return inputs;
   inputs.push_back(first.front()->entry);
+  if (merge.inputs == 1) return inputs;
   LACUNA_TRY(search.VisitFilesAfter(*tree.files, key, [&](const Page::File& file) {
     inputs.push_back(file.entry);
     return inputs.size() < merge.inputs;
@@ -51,7 +52,7 @@ Error Overtaken(std::string_view cause) {
 }  // namespace
 
 LiveMerge LiveMerge::Of(const Root& root, std::span<const FileEntry> inputs, FileEntry output) {
-  LACUNA_CHECK(inputs.size() >= 2 && inputs.size() <= kInputsMax && output.marks.empty());
+  LACUNA_CHECK(!inputs.empty() && inputs.size() <= kInputsMax && output.marks.empty());
   return {inputs.front().name, inputs.size(), BasisOf(root, inputs), std::move(output)};
 }
 
@@ -61,7 +62,7 @@ Result<LiveMerge> LiveMerge::Parse(std::string_view bytes) {
   ByteReader in(bytes);
   const bool starts_so = in.Raw(kStart.size()) == kStart;
   LiveMerge merge{std::string(in.String()), in.Varint(), in.Hash(), ReadFileEntry(in)};
-  if (starts_so && in.done() && merge.inputs >= 2 && merge.inputs <= kInputsMax) return merge;
+  if (starts_so && in.done() && merge.inputs >= 1 && merge.inputs <= kInputsMax) return merge;
   return Fail(Code::kCorrupt, Reason::kBadMessage, "a live merge is malformed");
 }
 

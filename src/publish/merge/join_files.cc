@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/parallel.h"
@@ -9,8 +10,10 @@
 #include "format/writers.h"
 #include "mend/metadata.h"
 #include "mend/unshared_entries.h"
+#include "mend/without_columns.h"
 #include "publish/merge/file_spool.h"
 #include "publish/merge/merge_files.h"
+#include "publish/merge/unread_columns.h"
 #include "publish/rows/join_rows.h"
 
 namespace lacuna::publish {
@@ -197,6 +200,22 @@ Digest KindOf(const FileEntry& file, const Footer& footer, const format::Root& r
   return Sha256(out.view());
 }
 
+std::vector<FileRun> RunsThatKeepChunks(const format::Root& root, std::span<const FileEntry> files,
+                                        std::span<const FooterPtr> footers) {
+  std::vector<Digest> kinds;
+  for (size_t i = 0; i < files.size(); ++i) kinds.push_back(KindOf(files[i], *footers[i], root));
+  std::vector<FileRun> runs;
+  bool last_is_small = false;
+  for (size_t first = 0, end = 0; first < files.size(); first = end) {
+    bool is_small = true;
+    for (; end < files.size() && kinds[end] == kinds[first]; ++end)
+      is_small = is_small && !HasLargeRowGroup(footers[end]);
+    if (!std::exchange(last_is_small, is_small) || !is_small) runs.push_back({first});
+    runs.back().count = end - runs.back().first;
+  }
+  return runs;
+}
+
 Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
                              std::span<const FileEntry> files, std::span<const FooterPtr> footers,
                              const Rewriter& rewrite, const Workspace& workspace) {
@@ -236,10 +255,13 @@ Result<EditedFile> JoinCopies(const format::Root& root, std::span<const FileEntr
   LACUNA_ASSIGN(const auto spool, FileSpool::Open(workspace.temp_dir));
   LACUNA_ASSIGN(const Parts parts, NumberParts(files, copies));
   std::string unshared = UnsharedEntriesOf(files, copies, workspace);
+  std::vector<FooterPtr> footers(copies.size());
+  std::ranges::transform(copies, footers.begin(), &SealedFile::footer);
   LACUNA_TRY(MakeAlike(root, files, copies, rewrite, *spool, workspace));
 
   auto entries = JoinedEntries(copies, parts.list);
   entries[std::string(mend::kUnsharedKey)] = std::move(unshared);
+  entries[mend::kLeftOutKey] = mend::LeftOutEntry(footers);
   EditedFile joined;
   LACUNA_ASSIGN(joined.file, OpenTemporary(workspace.temp_dir));
   LACUNA_TRY(WriteJoined(copies, parts.runs, {std::move(entries), workspace.jobs}, *joined.file));
@@ -249,6 +271,7 @@ Result<EditedFile> JoinCopies(const format::Root& root, std::span<const FileEntr
                 workspace.inspect(bytes, workspace.jobs, OwnColumns(*copies.front().footer)));
   LACUNA_ASSIGN(footer, format::Seal(bytes, joined.facts, workspace.jobs));
   LACUNA_TRY(CheckSameRows(copies, joined.sealed, workspace));
+  LACUNA_TRY(LeaveOutUnreadColumns(root, files, joined));
   return joined;
 }
 

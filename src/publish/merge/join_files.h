@@ -16,10 +16,23 @@ namespace lacuna::publish {
 Digest KindOf(const format::FileEntry& file, const format::Footer& footer,
               const format::Root& root);
 
+// So many neighbours from `first` on.
+struct FileRun {
+  size_t first = 0;
+  size_t count = 0;
+};
+
+// Cuts `files` into runs that JoinFiles can join without writing a large row group again, which
+// hosts would have to fetch again. A run either is of one kind, or has no large row group.
+std::vector<FileRun> RunsThatKeepChunks(const format::Root& root,
+                                        std::span<const format::FileEntry> files,
+                                        std::span<const format::FooterPtr> footers);
+
 // `files` are of `root`, have the same folder values, and some rows between them. Each entry's id
 // is the one that it was published under. Marked rows stay. If their schemas differ, `rewrite`
-// first gives them all the version's columns. The output knows which part each row came from. The
-// engine must read the same rows from it, or this fails with kCorrupt (rewrite_mismatch).
+// first gives them all the version's columns. Dropped columns are left out. The output knows which
+// part each row came from. The engine must read the same rows from it, or this fails with kCorrupt
+// (rewrite_mismatch).
 Result<EditedFile> JoinFiles(Table& table, const format::Root& root,
                              std::span<const format::FileEntry> files,
                              std::span<const format::FooterPtr> footers, const Rewriter& rewrite,

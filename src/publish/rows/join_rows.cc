@@ -29,6 +29,8 @@ struct Source {
   uint32_t row_group = 0;
   uint64_t rows = 0;
   double share = 0;  // of a full row group
+
+  bool is_large() const { return share >= kLargeShare; }
 };
 
 std::vector<Source> SourcesOf(std::span<const format::SealedFile> inputs) {
@@ -57,10 +59,9 @@ std::vector<Source> SourcesOf(std::span<const format::SealedFile> inputs) {
 
 // Each large source stays alone. The small ones between them are shared out evenly.
 std::vector<std::span<const Source>> PlanRowGroups(std::span<const Source> sources) {
-  const auto is_large = [](const Source& source) { return source.share >= kLargeShare; };
   std::vector<std::span<const Source>> groups;
   for (; !sources.empty(); sources = sources.subspan(groups.back().size())) {
-    const std::span small(sources.begin(), std::ranges::find_if(sources, is_large));
+    const std::span small(sources.begin(), std::ranges::find_if(sources, &Source::is_large));
     double total = 0;
     for (const Source& source : small) total += source.share;
     size_t count = 1;
@@ -257,6 +258,11 @@ Status Pick(std::span<const format::SealedFile> files, std::span<const InputRun>
 }
 
 }  // namespace
+
+bool HasLargeRowGroup(const format::FooterPtr& footer) {
+  const format::SealedFile file{.footer = footer};
+  return std::ranges::any_of(SourcesOf({&file, 1}), &Source::is_large);
+}
 
 Status WriteRuns(std::span<const format::SealedFile> inputs, std::span<const InputRun> runs,
                  const MoveOptions& options, File& out) {

@@ -21,6 +21,9 @@ struct PartRun {
 // Of a file for which IsMixed holds.
 Result<std::vector<PartRun>> ReadPartRuns(const format::SealedFile& mixed);
 
+// Whether WriteJoined keeps some row group of the file as it is, whatever its neighbours.
+bool HasLargeRowGroup(const format::FooterPtr& footer);
+
 // The inputs have one Parquet schema, but for a kPartColumn of their own, which is left out. The
 // output's is made from `parts`, which cover all the rows. A row group that is large already keeps
 // its chunks, so hosts don't fetch it again.
