@@ -214,3 +214,18 @@ def test_what_0_5_stored_goes_when_its_file_is_published_again(tmp_path):
         assert (heads(cluster), leaking(cluster, "dropped")) == (before, ["a.parquet"])
         cluster.publish("dropped", lake / "a.parquet", "--remove=a.parquet")
         assert (leaking(cluster, "dropped"), values(cluster, "dropped")) == ([], [1])
+
+
+@pytest.mark.parametrize("expired", [False, True])
+def test_originals_mend_a_lost_page_with_files_from_both_sides(dropped, tmp_path, expired):
+    dropped.publish("t", trades(tmp_path / "lake/2.parquet", 2))
+    before = stored(dropped)
+    if expired:
+        dropped.run("expire", "t", "--older-than=0s", "--keep-last=1")
+    dropped.origin.stop()
+    for path in blob_paths(dropped.origin, "*.page"):
+        if (page := path.read_bytes())[:4] == b"LCPG" and page[5:7] == b"\0\0":  # A leaf of files.
+            path.unlink()
+    dropped.origin.start()
+    dropped.publish("t", tmp_path / "lake")
+    assert (stored(dropped), values(dropped, "t")) == (before, [1, 2])
