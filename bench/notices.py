@@ -24,6 +24,13 @@ def publish(cluster: Cluster, folder: Path, number: int) -> str:
     return cluster.publish("ticks", path)
 
 
+def current_marks(link: OriginConnection) -> dict[str, object]:
+    """With these, an origin answers a heartbeat only once it has news of a table."""
+    unknown = {"revocations": "", "membership": 0, "drops": 0}
+    reply = link.post("/v1/heartbeat", notices={"listener": "", "tables": {}}, marks=unknown)
+    return dict(reply["marks"])
+
+
 def arrival_times(links: list[OriginConnection]) -> list[float]:
     """The replies are left unread, since decrypting them here would take longer than sending."""
     times: list[float] = []
@@ -45,18 +52,21 @@ def measure(folder: Path, listeners: int, rounds: int) -> dict[str, object]:
         token = publish(cluster, folder, 0)
         for link in links:
             link.post("/v1/tables/ticks/head")
+        marks = current_marks(links[0])
         delays = []
         cpu_before = origin.cpu_seconds()
         for number in range(1, rounds + 1):
             cursor = {"head": token, "follows": True, "spreads": {}}
             for index, link in enumerate(links):
-                request = {"listener": str(index), "tables": {"ticks": cursor}}
-                link.request("POST", "/v1/notices", json.dumps(request).encode())
+                notices = {"listener": str(index), "tables": {"ticks": cursor}}
+                request = {"notices": notices, "marks": marks}
+                link.request("POST", "/v1/heartbeat", json.dumps(request).encode())
             wait_until(lambda: metric(origin, "listeners") == listeners, "all to listen")
             arrivals = pool.submit(arrival_times, links)
             token = publish(cluster, folder, number)
             times = arrivals.result()
-            heard = {json.load(link.getresponse())["tables"]["ticks"]["head"] for link in links}
+            replies = [json.load(link.getresponse())["notices"] for link in links]
+            heard = {reply["tables"]["ticks"]["head"] for reply in replies}
             assert heard == {token}
             # The committing origin takes this time just before it moves the head.
             committed = links[0].post("/v1/tables/ticks/head")["head"]["time_ms"] / 1000

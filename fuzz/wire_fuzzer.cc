@@ -57,8 +57,8 @@ void lacuna::Fuzz(std::string_view input) {
   CheckEachControl<HeadsRequest, HeadsReply, JointCommitRequest, JointCommitReply, TagRequest,
                    TagList, DropRequest, DropReply, RestoreRequest, TableList, HeadRequest,
                    HeadReply, HistoryRequest, HistoryReply, FindCommitRequest, FindCommitReply,
-                   CommitRequest, CommitReply, ExpireRequest, ExpireReply, KeepRequest, SeenRequest,
-                   SeenReply, Membership, ClusterStatus>(input);
+                   CommitRequest, CommitReply, ExpireRequest, ExpireReply, KeepRequest, Membership,
+                   ClusterStatus>(input);
   if (nlohmann::json::accept(input)) {
     std::ignore = FromJson<HeartbeatRequest>(input);
     std::ignore = FromJson<HeartbeatReply>(input);

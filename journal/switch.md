@@ -39,3 +39,22 @@ Nine origins of 0.3.0 were upgraded and labelled one at a time, beside a publish
 disk before each query. All 41 publishes and 25 queries were right. The switch came 0.2 s after the last restart, and every
 file ended with one copy at each site. The old program then refused its folder. With its ledger deleted it ran, reported
 that it could not read the catalog, and dropped no copy.
+
+## Dropping the releases before 0.5.0
+
+Each older set of rules left branches behind: 14 on whether the tier had switched, two calls that only 0.3.0 made, and a second
+reading of every roster in the model. They had to be kept in mind in every change to repair or commits, and one was a known fault.
+Beside an origin of 0.4.0, a changed label could not be recorded as a return, so a commit could be confirmed too soon.
+
+| Option | Verdict |
+|---|---|
+| Take every roster for switched | An origin of 0.3.0 that still runs would place copies and count votes otherwise |
+| The first new origin writes the new number at once | It shuts out all the others, so upgrading one origin would stop the tier for good |
+| **A new origin vouches only once every member says that it can follow 0.5.0's rules** | Chosen. It then raises the number, and no code has to know the older rules. |
+
+The check is made only while the roster's number is below 2, so a tier of 0.5.0 never pays for it. It needs every member, as the switch
+always did. Labels no longer enter with the switch: each origin records its own afterwards.
+
+Hosts and publishers have never stated their release in a request. We had expected to refuse all before 0.5.0, but 0.4.0's send
+the same headers and calls as 0.5.0's, so no origin can tell them apart, and no code serves only them. Those of 0.3.0 are refused at the
+two calls that are gone, and at a rollback that would shorten a live table's retention. Earlier ones are known by their missing headers.

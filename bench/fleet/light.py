@@ -50,10 +50,15 @@ async def _post(link: Link, path: str, body: bytes) -> bytes:
 
 async def _follow(link: Link, token: str, last: int) -> Sightings:
     sightings, name = [], str(random.getrandbits(64))
+    marks = {"revocations": "", "membership": 0, "drops": 0}
     while number_of(token) < last:
         cursor = {"head": token, "follows": False, "spreads": {}}
         listening = {"listener": name, "tables": {"ticks": cursor}}
-        await _post(link, "notices", json.dumps(listening).encode())
+        request = json.dumps({"notices": listening, "marks": marks}).encode()
+        reply = json.loads(await _post(link, "heartbeat", request))
+        marks = reply["marks"]
+        if not reply["notices"]["tables"]:
+            continue
         head = await _post(link, "tables/ticks/head", json.dumps({"floor": token}).encode())
         token = json.loads(head)["head"]["token"]
         root = b"LBL1" + struct.pack("<IB", 1, 1) + bytes.fromhex(token.rpartition("-")[2])

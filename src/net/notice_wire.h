@@ -18,9 +18,7 @@
 namespace lacuna::net {
 
 inline constexpr std::string_view kHeartbeatPath = "/v1/heartbeat";  // HeartbeatRequest, Reply
-// The heartbeat of an earlier release.
-inline constexpr std::string_view kNoticesPath = "/v1/notices";  // NoticeRequest: NoticeReply
-inline constexpr std::string_view kSpreadPath = "/v1/spread";    // SpreadRequest: SpreadReply
+inline constexpr std::string_view kSpreadPath = "/v1/spread";        // SpreadRequest: SpreadReply
 
 // An origin answers a host when it has news, or else after this long.
 inline constexpr std::chrono::seconds kNoticeWait{20};

@@ -40,6 +40,9 @@ struct TierOptions {
   std::vector<Address> seeds;  // Any one that answers is enough to find the rest.
   // The seeds that a config lists, if the others are only remembered. They say which tier is meant.
   std::vector<Address> configured_seeds;
+  // The path of the file in which this machine remembers which tier it has found at those seeds. If
+  // it is empty, only this process remembers.
+  std::string known_tiers;
   // Where this node stands. It reads from, and uploads through, origins with the same site.
   std::string site;
 

@@ -49,7 +49,6 @@ constexpr auto kShapes = std::to_array<CallShape>({
     {Call::kCommit, "POST", Scope::kTable, "commit"},
     {Call::kExpire, "POST", Scope::kTable, "expire"},
     {Call::kKeep, "POST", Scope::kTable, "keep"},
-    {Call::kSeen, "POST", Scope::kTable, "seen"},
     {Call::kReceipts, "POST", Scope::kTable, "receipts"},
     {Call::kGetMetadata, "POST", Scope::kTable, "metadata"},
     {Call::kReadRanges, "POST", Scope::kTable, "ranges"},

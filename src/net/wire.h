@@ -39,7 +39,6 @@ enum class Call : uint8_t {
   kCommit,         // POST CommitRequest: CommitReply
   kExpire,         // POST ExpireRequest: ExpireReply
   kKeep,           // POST KeepRequest: Version
-  kSeen,           // POST SeenRequest: SeenReply. Only publishers of 0.3.0 call it.
   kReceipts,       // POST ReceiptsRequest: ReceiptsReply. See receipt_wire.h.
   kHeads,          // POST HeadsRequest: HeadsReply. This and the next four are in moment_wire.h.
   kJointCommit,    // POST JointCommitRequest: JointCommitReply
@@ -219,20 +218,6 @@ struct KeepRequest {
 // Starts the id of each commit whose publisher will say when its user has seen the token.
 inline constexpr std::string_view kSeriesIdPrefix = "series-";
 
-// Says that, or only asks whether it has been said.
-struct SeenRequest {
-  uint64_t number = 0;
-  bool mark = false;
-};
-
-struct SeenReply {
-  bool seen = false;
-};
-
-// The rules and formats that this release can follow. A tier follows those of 0.3.0, which are
-// number 0, until all its origins can follow later ones. It then records the switch in its catalog.
-inline constexpr uint64_t kRules = 1;
-
 // Where an origin stands, and how much it can hold. Each may be unknown, and is then empty or 0.
 struct Labels {
   std::string site;
@@ -245,7 +230,7 @@ struct Labels {
 struct Member {
   std::string address;    // "host:port". It is also the member's name for placement.
   bool retiring = false;  // Still read from, and given no new copies.
-  Labels labels;          // Empty before the switch.
+  Labels labels;
 
   bool operator==(const Member&) const = default;
 };
@@ -256,9 +241,7 @@ struct Membership {
   // The origin that answered is the only one: keep the address that reached it, since it may not
   // know its own.
   bool lone = false;
-  uint64_t rules = 0;  // That the tier follows. See kRules.
-
-  bool switched() const { return rules >= kRules; }
+  uint64_t rules = 0;  // That the tier follows. See rules.h.
 };
 
 // A member of etcd, as origins find it.
@@ -295,7 +278,7 @@ struct OriginStatus {
   std::vector<std::string> late;       // The other origins that keep answering its pings late.
   uint64_t scrub_late_s = 0;           // By how much its scrub will miss its interval.
   std::vector<CatalogMemberStatus> catalog;
-  uint64_t rules = 0;  // That its release can follow. See kRules.
+  uint64_t rules = 0;  // That its release can follow. See rules.h.
   Labels labels;       // From its settings. In a ClusterStatus, as the tier has recorded them.
   // From the last survey, counting the copies on origins that answer. The first is absent while
   // there are no blobs. The second counts those whose copies are all in one failure domain.

@@ -135,8 +135,6 @@ LACUNA_INSTANTIATE(ExpireRequest);
 LACUNA_MESSAGE(ExpireReply, expired, remaining);
 LACUNA_GROWN_JSON(KeepRequest, (number, keep), revision)
 LACUNA_INSTANTIATE(KeepRequest);
-LACUNA_MESSAGE(SeenRequest, number, mark);
-LACUNA_MESSAGE(SeenReply, seen);
 LACUNA_GROWN_JSON(ReceiptsRequest, (verb), store, settle, id, open_with, with_dropped)
 LACUNA_INSTANTIATE(ReceiptsRequest);
 LACUNA_MESSAGE(ReceiptsReply, receipt, open);

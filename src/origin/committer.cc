@@ -50,7 +50,7 @@ Status CheckExpiresNoSooner(const format::Root& head, const format::Root& rollba
     return {};
   }
   return Fail(
-      Code::kInvalid, Reason::kUnknownFormat,
+      Code::kInvalid, Reason::kProgramTooOld,
       "this rollback would make {} expire its versions sooner than it does now; upgrade the "
       "publisher, and roll back again",
       head.table);
@@ -123,7 +123,6 @@ Result<Record> Committer::Prepare(const net::JointCommitRequest::Part& part, con
                 "table {} has UUID {}, and the new version has {}", token.table, head.uuid,
                 root.uuid);
   }
-  LACUNA_TRY(CheckAllCanRead(root, peers_));
   if (format::RollbackTarget(root.operation) && format::LiveOf(root) && state.head > 0 &&
       !state.dropped()) {
     LACUNA_ASSIGN(const format::Root before,

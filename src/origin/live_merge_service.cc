@@ -128,7 +128,6 @@ void LiveMergeService::Expire(Tended& tended) {
 
 void LiveMergeService::Tick() {
   const Peers& peers = core_.peers();
-  if (!peers.switched()) return;
   // Before the heads are read, so that those have the mergers' commits.
   for (auto& [table, tended] : tables_) {
     for (Lane& lane : tended.lanes) Reap(table, lane);

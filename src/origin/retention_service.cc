@@ -398,10 +398,8 @@ Result<uint64_t> RetentionService::DraftDrop(const History& history,
     }
     if (!request.force) LACUNA_TRY(CheckNothingIsKept(history));
     drop = drops.insert(drop, asked);
-    if (peers_.switched()) {
-      retention.dropped_through = head;
-      retention.dropped_ms = now_ms;
-    }
+    retention.dropped_through = head;
+    retention.dropped_ms = now_ms;
   } else if (!request.insists_on_grace) {
     reply.ends_ms = drop->ends_ms;
     return drop->through;

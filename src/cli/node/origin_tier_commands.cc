@@ -8,9 +8,9 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/tier_options.h"
-#include "net/later_rules.h"
 #include "net/placement.h"
 #include "net/revocation_watch.h"
+#include "net/rules.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::cli {
@@ -128,10 +128,7 @@ void PrintStatus(const net::ClusterStatus& cluster) {
   PrintCatalog(cluster.catalog);
   if (!cluster.survives.empty()) std::cout << Printable(cluster.survives) << '\n';
   if (cluster.rules < net::kLatestRules) {
-    std::cout << std::format(
-        "The tier follows its earlier rules, without {}, until every origin "
-        "is up and upgraded.\n",
-        cluster.rules < net::kRules ? "sites or racks" : "this release's upserts");
+    std::cout << "The tier follows its earlier rules until every origin is up and upgraded.\n";
   }
   PrintProblems(cluster);
 }

@@ -60,7 +60,7 @@ std::string Several(const std::set<std::string>& names) {
 }
 
 std::string WhatItSurvives(const std::vector<Machine>& machines) {
-  origin::Exposure tier{.roster = {.rules = net::kRules}};
+  origin::Exposure tier;
   for (const Machine& machine : machines) {
     const std::string address = machine.address.ToString();
     if (machine.identity.role == net::Role::kOrigin) {

@@ -165,7 +165,7 @@ class Catalog {
   const std::unique_ptr<CatalogStore> store_;
   Ledger& ledger_;
   Peers& peers_;
-  Packer packer_{*store_, ledger_, peers_};
+  Packer packer_{*store_, ledger_};
 
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.

@@ -63,7 +63,7 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
   const bool is_outside = !Members(roster, {}).contains(peers.self());
   if (standing == Standing::kActive) {
     LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
-    if (seat.standing != standing) roster.CountReturn(address);
+    if (seat.standing != standing) ++seat.returns;
   }
   seat.standing = standing;
   seat.revision += confirmed ? 1 : kRevisionsInDoubt;
@@ -74,7 +74,7 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
       if (seed == address || taken.standing != Standing::kForgotten) continue;
       taken.standing = Standing::kActive;
       taken.revision += kRevisionsInDoubt;
-      roster.CountReturn(seed);
+      ++taken.returns;
     }
   }
   const Quorum quorum(roster);

@@ -79,7 +79,7 @@ bool Catalog::NoteProcesses(const std::map<std::string, int64_t>& processes,
 
 etcd::Footing Catalog::footing() const {
   const MutexLock lock(mutex_);
-  return {vouched_.processes, read_through_, vouched_roster_.switched()};
+  return {vouched_.processes, read_through_};
 }
 
 // A leader with a lossy link is heard just often enough not to be replaced, and can keep etcd from

@@ -48,11 +48,8 @@ const Sighting* Latest(std::span<const Sighting> sightings, const Footing& footi
     for (const Sighting& each : sightings) processes.push_back(each.process);
   }
   const Sighting* const latest = Furthest(sightings, processes);
+  if (latest == nullptr) return nullptr;
   const size_t members = CountMembers(sightings);
-  if (latest == nullptr ||
-      (!footing.most_are_enough && Holders(sightings, processes, 0).size() < members)) {
-    return nullptr;
-  }
   const std::set<std::string> holders = Holders(sightings, processes, latest->revision);
   const bool may_be_shown = latest->revision <= footing.revision || 2 * holders.size() > members ||
                             (latest->reign == reign.id && MostKnow(holders, reign));

@@ -33,8 +33,6 @@ struct Reign {
 struct Footing {
   std::vector<std::string> processes;  // See Vouched.
   int64_t revision = 0;
-  // Set once every origin keeps the rule of MostKnow(). Until then Latest() needs all members.
-  bool most_are_enough = false;
   // Beside one that is among `processes`. What Latest() then gives may be from an old disk, and
   // must not enter a ledger.
   bool any_process_counts = false;

@@ -186,7 +186,7 @@ void AddPack(const std::string& table, const std::vector<Record>& records,
 bool IsOfNewRules(const Entry& entry) {
   if (entry.key != kRosterKey) return entry.key.starts_with(kPackPrefix);
   const Result<Roster> roster = ValueOf<Roster>(entry);
-  return roster && roster->switched();
+  return roster && roster->rules > 0;
 }
 
 bool Change::Full() const {

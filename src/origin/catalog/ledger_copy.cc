@@ -50,7 +50,7 @@ Status LedgerCopy::Copy(const History& history) {
   entries.push_back(EntryOf(table, state));
   LACUNA_TRY(store_->Put(entries));
   copied = state;
-  return ledger_.roster().switched() ? store_->Pack(table, state).status() : Status();
+  return store_->Pack(table, state).status();
 }
 
 }  // namespace lacuna::origin

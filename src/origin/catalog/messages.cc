@@ -3,7 +3,7 @@
 #include <stdexcept>
 
 #include "base/bytes.h"
-#include "net/later_rules.h"
+#include "net/rules.h"
 
 namespace lacuna::origin {
 namespace {
@@ -66,11 +66,11 @@ void from_json(const nlohmann::json& in, Retention& retention) {
   if (retention.seen_through > 0) in.at("unseen").get_to(retention.unseen);
 }
 
-// An origin can do nothing without reading the roster. From the switch on the seats go by another
-// name, which so shuts out 0.3.0.
+// A roster without rules keeps the text that 0.3.0 stored, since a compare-and-set compares text.
+// In any other the seats go by another name, so that 0.3.0 can't read it.
 void to_json(nlohmann::json& out, const Roster& roster) {
-  out = {{roster.switched() ? "origins" : "seats", roster.seats}};
-  if (roster.switched()) out["rules"] = roster.rules;
+  out = {{roster.rules > 0 ? "origins" : "seats", roster.seats}};
+  if (roster.rules > 0) out["rules"] = roster.rules;
 }
 
 void from_json(const nlohmann::json& in, Roster& roster) {
@@ -78,7 +78,7 @@ void from_json(const nlohmann::json& in, Roster& roster) {
   if (roster.rules > net::kLatestRules) {
     throw std::invalid_argument("the tier follows the rules of a later release; upgrade to it");
   }
-  in.at(roster.switched() ? "origins" : "seats").get_to(roster.seats);
+  in.at(roster.rules > 0 ? "origins" : "seats").get_to(roster.seats);
 }
 
 std::string EncodeWithPages(const HoldRequest& request) {

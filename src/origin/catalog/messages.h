@@ -29,7 +29,7 @@ inline constexpr std::string_view kRecordsPath = "/v1/tier/records";      // Rec
 inline constexpr std::string_view kStagePath = "/v1/tier/stage-records";  // StageRequest
 inline constexpr std::string_view kWitnessPath = "/v1/tier/witness";      // Mark, WitnessReply
 inline constexpr std::string_view kHoldPath = "/v1/tier/hold";            // HoldRequest, Reply
-// The same, but as EncodeWithPages() gives the request. Only after the switch.
+// The same, but as EncodeWithPages() gives the request.
 inline constexpr std::string_view kHoldPagesPath = "/v1/tier/hold-pages";
 
 // For origins, and publishers of every table.

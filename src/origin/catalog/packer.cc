@@ -37,8 +37,7 @@ Status Packer::Work() {
     const uint64_t due = PacksDue(ledger_.Of(table).state());
     if (due > 0 && std::exchange(packs_due_[table], due) != due) unpacked_.insert(table);
   }
-  // Until the switch, an origin may go back to a release that reads no pack.
-  for (const Deadline end = After(kSlice); !unpacked_.empty() && peers_.switched();) {
+  for (const Deadline end = After(kSlice); !unpacked_.empty();) {
     if (Clock::now() >= end) return {};
     const std::string& table = *unpacked_.begin();
     LACUNA_ASSIGN(const bool ledger_has_more, ledger_.Pack(table));

@@ -8,15 +8,13 @@
 
 #include "origin/catalog/catalog_store.h"
 #include "origin/catalog/ledger.h"
-#include "origin/catalog/peers.h"
 
 namespace lacuna::origin {
 
 // Not thread-safe.
 class Packer {
  public:
-  Packer(CatalogStore& catalog, Ledger& ledger, const Peers& peers)
-      : catalog_(catalog), ledger_(ledger), peers_(peers) {}
+  Packer(CatalogStore& catalog, Ledger& ledger) : catalog_(catalog), ledger_(ledger) {}
 
   // Call it every second. It works for a part of that, and logs a failure.
   void Tick();
@@ -29,7 +27,6 @@ class Packer {
 
   CatalogStore& catalog_;
   Ledger& ledger_;
-  const Peers& peers_;
   uint64_t changes_seen_ = 0;
   std::map<std::string, uint64_t> packs_due_;  // By table, when it was last looked at.
   std::set<std::string> unpacked_;

@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "net/http/client.h"
-#include "net/later_rules.h"
+#include "net/rules.h"
 #include "net/transport/race.h"
 #include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
@@ -71,12 +71,11 @@ Error NoAnswer(const std::string& address, const Error& cause) {
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
 }
 
-// 0.3.0 says neither `sync_ms` nor `backlog`.
 struct Extras {
   bool full = false;
   std::optional<ClockReading> clock;
   int64_t sync_ms = 0;
-  std::optional<Backlog> backlog;
+  Backlog backlog;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog)
 
@@ -88,7 +87,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm)
 }  // namespace
 
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time, std::optional<Backlog> backlog) {
+                            Duration sync_time, const Backlog& backlog) {
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
   reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog});
   return net::ToJson(reply);
@@ -96,7 +95,7 @@ std::string EncodePingReply(const net::OriginStatus& status, bool full, const Cl
 
 Backlog BacklogIn(std::string_view ping_reply) {
   const auto extras = net::FromJson<Extras>(ping_reply);
-  return extras ? extras->backlog.value_or(Backlog()) : Backlog();
+  return extras ? extras->backlog : Backlog();
 }
 
 Peers::Peers(const Options& options, const Roster& roster)
@@ -140,11 +139,6 @@ void Peers::SetRoster(const Roster& roster) {
   rules_ = lone_ ? net::kLatestRules : std::max(rules_, membership.rules);
   placement_ = std::move(placement);
   wellness_.SetMembers(placement_->members());
-}
-
-bool Peers::switched() const {
-  const MutexLock lock(mutex_);
-  return rules_ >= net::kRules;
 }
 
 std::shared_ptr<const net::Placement> Peers::placement() const {
@@ -203,8 +197,7 @@ void Peers::PingSome() {
     const Liveness& liveness = liveness_[address];
     const bool keeps_a_call_waiting =
         liveness.calls > 0 && now - std::max(liveness.called, liveness.answered) > kCallWaitOfDoubt;
-    // 0.3.0 raises no alarms.
-    if (rules_ < net::kRules || troubled.contains(address) || liveness.short_since ||
+    if (troubled.contains(address) || liveness.short_since ||
         liveness.prompt_pings < kPromptPingsOfSound || keeps_a_call_waiting) {
       round.insert(address);
     }
@@ -230,8 +223,7 @@ bool Peers::PingIfAlarmed() {
   const std::set<std::string> members = MembersLocked();
   const auto alarm = lookout_.Review(TroubledLocked(), Clock::now());
   for (auto& [address, liveness] : liveness_) liveness.clock_stepped = false;
-  const bool rounds_reach_all =
-      rules_ < net::kRules || members.size() <= Lookout::kPingsPerRound + 1;
+  const bool rounds_reach_all = members.size() <= Lookout::kPingsPerRound + 1;
   lock.unlock();
   if (!alarm || rounds_reach_all) return false;
   Ping(members, *alarm);
@@ -296,8 +288,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
   liveness.reading = extras->clock->Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
-  const Backlog backlog = extras->backlog.value_or(
-      Backlog{status->missing_copies > 0, status->surveyed, status->surplus_copies > 0});
+  const Backlog& backlog = extras->backlog;
   if (status->catalog_ok && !backlog.neglects) liveness.adrift_since.reset();
   liveness.offers = backlog.offers;
   if (backlog.owes) {

@@ -56,7 +56,7 @@ struct Backlog {
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time = {}, std::optional<Backlog> backlog = {});
+                            Duration sync_time = {}, const Backlog& backlog = {});
 
 // Of such a reply. All is false if it does not say.
 Backlog BacklogIn(std::string_view ping_reply);
@@ -107,8 +107,6 @@ class Peers {
   const std::string& instance() const { return instance_; }
   bool lone() const { return lone_; }
   const net::Labels& labels() const { return labels_; }  // From this origin's settings.
-  // Whether the tier follows this release's rules. A lone origin always does.
-  bool switched() const;
   // The origins named in the settings, and this one. They are the tier until it has a roster.
   const std::set<std::string>& seeds() const { return seeds_; }
 

@@ -5,7 +5,6 @@
 #include <tuple>
 #include <utility>
 
-#include "net/later_rules.h"
 #include "net/revision.h"
 
 namespace lacuna::origin {
@@ -96,10 +95,6 @@ void Retention::EndGraces(int64_t now_ms, const std::function<bool(const Drop&)>
 bool TableState::HasRival(const Tip& end) const {
   return end.number > 0 &&
          std::ranges::any_of(rivals, [&](const auto& rival) { return rival.second == end; });
-}
-
-void Roster::CountReturn(const std::string& address) {
-  if (rules >= net::kRulesWithMoves) ++seats.at(address).returns;
 }
 
 void Roster::Merge(const Roster& other) {

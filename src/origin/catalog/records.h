@@ -182,9 +182,9 @@ enum class Standing : uint8_t { kActive, kRetiring, kForgotten };
 struct Seat {
   Standing standing = Standing::kActive;
   uint64_t revision = 0;  // Rises with every change.
-  net::Labels labels;     // Empty before the switch.
-  bool votes = true;      // Whether it counts towards a majority, while it is active.
-  uint64_t returns = 0;   // How often it has become active again, or moved to another domain.
+  net::Labels labels;
+  bool votes = true;     // Whether it counts towards a majority, while it is active.
+  uint64_t returns = 0;  // How often it has become active again, or moved to another domain.
 
   bool operator==(const Seat&) const = default;
 };
@@ -192,11 +192,8 @@ struct Seat {
 // Every origin that was ever a member, by address.
 struct Roster {
   std::map<std::string, Seat> seats;
-  uint64_t rules = 0;  // That the tier follows. See net::kRules. It never falls.
+  uint64_t rules = 0;  // That the tier follows. See net/rules.h. It never falls.
 
-  bool switched() const { return rules >= net::kRules; }
-  // Raises Seat::returns, unless an origin that can't keep it may still be in the tier.
-  void CountReturn(const std::string& address);
   // Takes the later seat of each address, and the later rules.
   void Merge(const Roster& other);
   // Whether a Merge() would change nothing.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "net/rules.h"
 #include "origin/catalog/import.h"
 #include "origin/catalog/merge.h"
 #include "origin/catalog/messages.h"
@@ -78,9 +79,24 @@ Status Recovery::Run(bool has_moved) {
   }
   LACUNA_TRY(Judge());
   if (!peers_.lone() && ledger_.roster().seats.empty()) {
-    ledger_.Apply({{.roster = FirstRoster(peers_, peers_.labels())}});
+    LACUNA_ASSIGN(const Roster first, FirstRoster(peers_));
+    ledger_.Apply({{.roster = first}});
   }
-  return RollForward();
+  LACUNA_TRY(RollForward());
+  return CompleteRoster();
+}
+
+// Judge() has found that no member needs older rules. They decide no quorum, so unlike other
+// changes of the roster this one need not wait for the last to be confirmed.
+Status Recovery::CompleteRoster() {
+  for (;;) {
+    const Roster from = catalog_.summary.roster;
+    Roster to = from;
+    if (!peers_.lone()) to.rules = std::max(to.rules, net::kOldestRules);
+    if (to == from) return {};
+    LACUNA_TRY(store_.Swap(session_, Change().Set(from, to).transaction()));
+    LACUNA_TRY(ReadCatalog());
+  }
 }
 
 // Only a ledger that has a table can tell that the catalog's is from before a restore. So the
@@ -205,6 +221,7 @@ Status Recovery::FileRivals() {
 
 Status Recovery::Judge() {
   awaited_ = Awaited(evidence_);
+  LACUNA_TRY(CheckNoOriginIsTooOld(evidence_.roster, peers_));
   if (awaited_.empty()) return {};
   for (const std::string& address : awaited_) {
     if (!evidence_.heard.contains(address)) continue;

@@ -62,6 +62,7 @@ class Recovery {
   Status FileRivals();
   Status Judge();
   Status RollForward();
+  Status CompleteRoster();
   Result<bool> Restore(const Summary& ours);
   Result<bool> RestoreTable(const std::string& table, const TableState& ours, Change& change);
   Result<bool> Send(Change& change);

@@ -120,7 +120,7 @@ class Cluster {
 
   void Sight(const World& world, Members some) {
     std::vector<Sighting> sightings;
-    Footing footing{.revision = 1, .most_are_enough = true};
+    Footing footing{.revision = 1};
     std::set<std::string> fellows;
     for (unsigned member = 0; member < size_; ++member) fellows.insert(std::to_string(member));
     for (unsigned member = 0; member < size_; ++member) {
@@ -179,15 +179,6 @@ TEST(RuleModelOfMembers, NoOrderOfFaultsOfThreeShowsAnOldHead) { ExpectNoFault(3
 // For `make model`.
 TEST(RuleModelOfMembers, DISABLED_NoOrderOfFaultsOfFourShowsAnOldHead) { ExpectNoFault(4); }
 TEST(RuleModelOfMembers, DISABLED_NoOrderOfFaultsOfFiveShowsAnOldHead) { ExpectNoFault(5); }
-
-TEST(RuleOfMembers, BeforeTheSwitchEveryMemberMustBeHeard) {
-  const std::set<std::string> fellows = {"a", "b", "c"};
-  std::vector<Sighting> sightings = {{"a", "a", "", fellows, 7}, {"b", "b", "", fellows, 7}};
-  const Footing footing{{"a", "b", "c"}, 7};
-  EXPECT_EQ(Latest(sightings, footing, {}), nullptr);
-  sightings.push_back({"c", "c", "", fellows, 6});
-  EXPECT_EQ(Latest(sightings, footing, {}), sightings.data());
-}
 
 }  // namespace
 }  // namespace lacuna::origin::etcd

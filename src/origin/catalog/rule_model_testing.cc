@@ -68,7 +68,7 @@ struct Seating {
 };
 
 Roster RosterAfter(const ModelledTier& tier, uint8_t changes) {
-  Roster roster{.rules = tier.starts_unswitched ? 0 : net::kRules};
+  Roster roster;
   bool labelled = true;
   for (size_t i = 0; i < tier.origins; ++i) {
     roster.seats[std::to_string(i)].labels.site = tier.sites.empty() ? "" : tier.sites.substr(i, 1);
@@ -84,23 +84,17 @@ Roster RosterAfter(const ModelledTier& tier, uint8_t changes) {
     if (step == Step::kLoseVote || step == Step::kLoseTwoVotes) seat.votes = !made;
     if (step == Step::kLoseTwoVotes) roster.seats["1"].votes = !made;
     if (step == Step::kJoin && !made) roster.seats.erase(address);
-    if (step == Step::kSwitch && made) roster.rules = net::kRules;
+    if (step == Step::kSwitch && made) ++roster.rules;
     if (step == Step::kLabel) labelled = made;
   }
-  if (labelled && roster.switched()) return roster;
+  if (labelled) return roster;
   for (auto& [address, seat] : roster.seats) seat.labels = {};
-  return roster;
-}
-
-Roster AsReadBy030(Roster roster) {
-  for (auto& [address, seat] : roster.seats) seat.votes = true;
   return roster;
 }
 
 Seating SeatingAfter(const ModelledTier& tier, uint8_t changes) {
   Seating seating{RosterAfter(tier, changes)};
   const Quorum quorum(seating.roster);
-  const Quorum old_quorum(AsReadBy030(seating.roster));
   const net::Domains domains = DomainsOf(seating.roster);
   for (const std::string& address : quorum.active()) seating.active |= 1U << std::stoul(address);
   for (Origins origins = 0; origins < 1U << tier.origins; ++origins) {
@@ -112,9 +106,6 @@ Seating SeatingAfter(const ModelledTier& tier, uint8_t changes) {
                                            ? tier.may_confirm(quorum, addresses)
                                            : quorum.Confirms(addresses, Quorum::Of::kTable);
     seating.outlasts_a_domain[origins] = domains.count() == 0 || domains.Spanned(addresses) > 1;
-    if (seating.roster.switched()) continue;
-    if (old_quorum.Confirms(addresses, Quorum::Of::kTier)) seating.confirms_roster.set(origins);
-    if (old_quorum.Confirms(addresses, Quorum::Of::kTable)) seating.confirms_commit.set(origins);
   }
   return seating;
 }
@@ -371,10 +362,6 @@ class Model {
       const std::string address = std::to_string(i);
       evidence.heard[address] = {address, Has(whole, i), Has(warm, i) ? vouched : Roster()};
     }
-    verdict->second = rule(evidence);
-    if (verdict->second || evidence.roster.switched()) return verdict->second;
-    evidence.roster = AsReadBy030(evidence.roster);
-    for (auto& [address, said] : evidence.heard) said.vouched = AsReadBy030(said.vouched);
     return verdict->second = rule(evidence);
   }
 

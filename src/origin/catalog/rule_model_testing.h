@@ -26,8 +26,8 @@ struct ModelledTier {
   enum class Step : uint8_t {
     kJoin,
     kForget,
-    kSwitch,  // From the rules of 0.3.0, whose origins can't read the roster afterwards.
-    kLabel,   // The last origin's label: the domains begin. They also do at the switch.
+    kSwitch,  // To later rules, which changes no seat.
+    kLabel,   // The last origin's label: the domains begin.
     kLoseVote,
     kGainVote,
     kLoseTwoVotes,  // Only as the one change.
@@ -49,8 +49,6 @@ struct ModelledTier {
   // As `may_stand_in`, but only while the catalog has run on since it was vouched for, and has
   // nothing that the ledger lacks.
   std::function<bool(const Evidence&)> may_stand_in_if_no_news;
-  // Until a kSwitch, any origin may at any step be of 0.3.0, and take every origin for a voter.
-  bool starts_unswitched = false;
   size_t voters = 7;  // The origins after these have no vote.
   // A roster also counts as confirmed once most origins have it, however few of them vote.
   bool most_origins_confirm_a_roster = false;

@@ -121,15 +121,6 @@ TEST(RuleModel, FindsThatVotesMustChangeOneAtATime) {
               Contains("the catalog is restored"));
 }
 
-TEST(RuleModel, FindsThatVotesMustNotMoveBeforeTheSwitch) {
-  EXPECT_THAT(FaultIn({.may_vouch = TheRule,
-                       .origins = 7,
-                       .changes = {kLoseVote, kLoseVote},
-                       .disks_lost_max = 0,
-                       .starts_unswitched = true}),
-              Contains("the catalog is restored"));
-}
-
 // Two of three voters are lost at once, and five of seven origins are left.
 ModelledTier WhereMostOriginsMoveVotes(bool (*may_vouch)(const Evidence&)) {
   return {.may_vouch = may_vouch,
@@ -163,8 +154,7 @@ TEST_P(EveryOrderOfFaultsInAnUpgrade, LeavesNoOldHeadAsTheVotersBecomeFew) {
                                     .changes = {first, kLoseVote},
                                     .disks_lost_max = disks,
                                     .sites = sites,
-                                    .may_stand_in_if_no_news = MostHaveVouched,
-                                    .starts_unswitched = first == kSwitch});
+                                    .may_stand_in_if_no_news = MostHaveVouched});
     EXPECT_THAT(finding.fault, IsEmpty());
     EXPECT_GT(finding.recoveries, 0);
     std::cout << finding.states << " states\n";

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "net/later_rules.h"
+#include "net/rules.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/rule.h"
@@ -16,28 +16,46 @@ namespace {
 constexpr uint64_t kCapacityWaverPercent = 5;
 constexpr Duration kVoterAbsenceMax = std::chrono::minutes(1);  // Longer than a restart.
 
-// To the latest rules that every member says it can follow. Fails unless those are new.
-Result<Roster> Switched(Roster roster, Peers& peers, const net::Labels& own) {
-  const auto record = [&](const std::string& address, const net::Labels& labels) {
-    const auto found = roster.seats.find(address);
-    if (found == roster.seats.end() || roster.switched()) return;
-    found->second = {found->second.standing, found->second.revision + 1, labels};
-  };
+// What each member but this origin says of itself. Fails if one is silent or too old.
+Result<std::map<std::string, net::OriginStatus>> AskMembers(const Roster& roster, Peers& peers) {
   const auto questions = peers.ToOthers(Members(roster, {}), kStatusPath);
   const auto answers = peers.Ask(questions, Peers::ForStatus());
-  uint64_t rules = net::kLatestRules;
+  std::map<std::string, net::OriginStatus> statuses;
+  Status heard_all;
   for (size_t i = 0; i < answers.size(); ++i) {
-    LACUNA_TRY(answers[i]);
-    LACUNA_ASSIGN(const auto status, net::Decode<net::OriginStatus>(*answers[i]));
-    rules = std::min(rules, status.rules);
-    if (rules <= roster.rules) {
-      return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "origin {} has yet to be upgraded",
-                  questions[i].address);
+    const std::string& address = questions[i].address;
+    if (!answers[i]) {
+      heard_all = Fail(Code::kUnavailable, Reason::kTooFewOrigins,
+                       "the tier must hear which release each origin runs, and {}; start it, or "
+                       "run `lacuna cluster forget {}` if it is gone for good",
+                       answers[i].error().message, address);
+      continue;
     }
-    record(questions[i].address, status.labels);
+    LACUNA_ASSIGN(statuses[address], net::Decode<net::OriginStatus>(*answers[i]));
+    if (statuses[address].rules >= net::kOldestRules) continue;
+    return Fail(Code::kUnavailable, Reason::kProgramTooOld,
+                "origin {} is of a release before 0.5.0, beside which this release can't work; "
+                "upgrade all the other origins too",
+                address);
   }
-  record(peers.self(), own);
-  roster.rules = rules;
+  LACUNA_TRY(heard_all);
+  return statuses;
+}
+
+// The latest that this origin and all those can follow.
+uint64_t CommonRules(const std::map<std::string, net::OriginStatus>& statuses) {
+  uint64_t rules = net::kLatestRules;
+  for (const auto& [address, status] : statuses) rules = std::min(rules, status.rules);
+  return rules;
+}
+
+// To the latest rules that every member says it can follow. Fails unless those are new.
+Result<Roster> Switched(Roster roster, Peers& peers) {
+  LACUNA_ASSIGN(const auto statuses, AskMembers(roster, peers));
+  if (CommonRules(statuses) <= roster.rules) {
+    return Fail(Code::kUnavailable, Reason::kTooFewOrigins, "some origin has yet to be upgraded");
+  }
+  roster.rules = CommonRules(statuses);
   return roster;
 }
 
@@ -51,9 +69,7 @@ Roster Relabelled(Roster roster, const std::string& address, const net::Labels& 
   ++seat.revision;
   const net::Domains domains = DomainsOf(roster);
   const bool has_new_domains = domains.count() > 0 && domains.level() != level;
-  if (has_new_domains || domains.NameFor(before) != domains.NameFor(seat.labels)) {
-    roster.CountReturn(address);
-  }
+  if (has_new_domains || domains.NameFor(before) != domains.NameFor(seat.labels)) ++seat.returns;
   return roster;
 }
 
@@ -115,15 +131,22 @@ Status CheckMayBeActive(const Roster& roster, const std::string& address,
 
 Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net::Labels& labels) {
   LACUNA_TRY(CheckMayBeActive(roster, address, labels));
-  roster.seats[address] = {.labels = roster.switched() ? labels : net::Labels()};
+  roster.seats[address] = {.labels = labels};
   return roster;
 }
 
-Roster FirstRoster(Peers& peers, const net::Labels& labels) {
+Result<Roster> FirstRoster(Peers& peers) {
   Roster first;
-  for (const std::string& address : peers.seeds()) first.seats[address] = {};
-  const Result<Roster> switched = Switched(first, peers, labels);
-  return switched ? *switched : first;
+  for (const std::string& address : peers.seeds()) first.seats[address] = {.revision = 1};
+  LACUNA_ASSIGN(const auto statuses, AskMembers(first, peers));
+  first.rules = CommonRules(statuses);
+  first.seats[peers.self()].labels = peers.labels();
+  for (const auto& [address, status] : statuses) first.seats[address].labels = status.labels;
+  return first;
+}
+
+Status CheckNoOriginIsTooOld(const Roster& roster, Peers& peers) {
+  return roster.rules >= net::kOldestRules ? Status() : AskMembers(roster, peers).status();
 }
 
 Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
@@ -131,13 +154,12 @@ Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
   const Roster from = ledger.roster();
   if (!from.seats.contains(peers.self())) return CheckMayBeActive(from, peers.self(), labels);
   if (!catalog.health()) return {};
-  LACUNA_ASSIGN(Roster to, from.switched() ? Relabelled(from, peers.self(), labels)
-                                           : Switched(from, peers, labels));
+  Roster to = Relabelled(from, peers.self(), labels);
   if (to == from && MovesVotes(from, peers)) {
     to = WithNextVote(from, UnfitToVote(from, peers)).value_or(from);
   }
   if (to == from && from.rules < net::kLatestRules) {
-    LACUNA_ASSIGN(to, Switched(from, peers, labels));
+    LACUNA_ASSIGN(to, Switched(from, peers));
   }
   if (to == from) return {};
   // As for any change of the roster, the one before it must be safe first.

@@ -31,12 +31,15 @@ Status CheckMayBeActive(const Roster& roster, const std::string& address,
 // The roster once this origin has joined it. Fails as CheckMayBeActive() does.
 Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net::Labels& labels);
 
-// The roster of a new tier, which is switched if all its origins say that they can be. `labels` are
-// this origin's.
-Roster FirstRoster(Peers& peers, const net::Labels& labels);
+// The roster of a new tier, with its origins' labels and the latest rules that they all can follow.
+// Fails if one of them is silent, or is of a release before 0.5.0.
+Result<Roster> FirstRoster(Peers& peers);
 
-// Makes the switch if every member says that it can, and afterwards records this origin's labels
-// and moves votes (voters.h). It costs nothing once there is nothing to do. After a failure, call
+// Fails in the same way, if the roster's rules don't yet shut such releases out (net/rules.h).
+Status CheckNoOriginIsTooOld(const Roster& roster, Peers& peers);
+
+// Records this origin's labels, moves votes (voters.h), and makes the switch if every member says
+// that it can. It costs nothing once there is nothing to do. After a failure, call
 // it again.
 Status KeepSeatCurrent(Catalog& catalog, const Ledger& ledger, Peers& peers,
                        const net::Labels& labels);

@@ -2,21 +2,23 @@
 
 #include <gtest/gtest.h>
 
-#include "net/later_rules.h"
+#include "net/rules.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
 namespace {
 
-TEST(Seating, ARosterBeforeTheSwitchKeepsItsTextAndTakesNoLabels) {
-  const Result<Roster> roster = WithNewSeat({}, "a:1", {"east", "1", 100});
-  EXPECT_EQ(net::ToJson(*roster), R"({"seats":{"a:1":{"revision":0,"standing":"active"}}})");
+TEST(Seating, ARosterWithoutRulesKeepsItsText) {
+  const std::string stored = R"({"seats":{"a:1":{"revision":0,"standing":"active"}}})";
+  const Result<Roster> roster = net::FromJson<Roster>(stored);
+  EXPECT_EQ(net::ToJson(*roster), stored);
   EXPECT_EQ(net::Encode(net::Membership{MembershipOf(*roster).members}),
             R"({"lone":false,"members":[{"address":"a:1","retiring":false}],"revision":0})");
 }
 
 TEST(Seating, ASwitchedRosterLacksTheKeyThatEarlierReleasesNeed) {
-  const Result<Roster> roster = WithNewSeat({.rules = net::kRules}, "a:1", {"east", "1", 100});
+  const Result<Roster> roster =
+      WithNewSeat({.rules = net::kOldestRules}, "a:1", {"east", "1", 100});
   EXPECT_FALSE(nlohmann::json(*roster).contains("seats"));
   EXPECT_EQ(*net::FromJson<Roster>(net::ToJson(*roster)), *roster);
   EXPECT_EQ(MembershipOf(*roster).members[0].labels.site, "east");
@@ -24,20 +26,20 @@ TEST(Seating, ASwitchedRosterLacksTheKeyThatEarlierReleasesNeed) {
 }
 
 TEST(Seating, ALaterSwitchIsStoredAndOutlastsTheFirst) {
-  Roster roster{.rules = net::kRules};
-  const auto later = net::FromJson<Roster>(net::ToJson(Roster{.rules = net::kRulesWithMoves}));
+  Roster roster{.rules = 1};
+  const auto later = net::FromJson<Roster>(net::ToJson(Roster{.rules = net::kLatestRules}));
   ASSERT_TRUE(later.ok());
   EXPECT_FALSE(roster.Covers(*later));
   roster.Merge(*later);
-  EXPECT_EQ(roster.rules, net::kRulesWithMoves);
+  EXPECT_EQ(roster.rules, net::kLatestRules);
 }
 
 TEST(Seating, TheSwitchIsNeverTakenBack) {
-  Roster switched{.rules = net::kRules};
+  Roster switched{.rules = net::kOldestRules};
   const Roster later = {{{"a:1", {.revision = 9}}}};
   EXPECT_FALSE(later.Covers(switched));
   switched.Merge(later);
-  EXPECT_TRUE(switched.switched());
+  EXPECT_EQ(switched.rules, net::kOldestRules);
 }
 
 TEST(Seating, LabelsStayUntilOthersAreGiven) {

@@ -123,7 +123,6 @@ bool CanConfirm(const Roster& roster, const Origins& origins) {
 }
 
 std::optional<Roster> WithNextVote(Roster roster, const Origins& down) {
-  if (!roster.switched()) return std::nullopt;  // To 0.3.0, every origin is a voter.
   std::vector<Domain> domains = Deal(roster, Quorum(roster), down);
   const auto flip = [&](const std::string& origin) {
     Seat& seat = roster.seats.at(origin);

@@ -17,7 +17,7 @@ using Origins = std::set<std::string>;
 
 // Site 0 has the origins "0.0", "0.1" and so on.
 Roster TierOf(const std::vector<size_t>& sizes) {
-  Roster roster{.rules = net::kRules};
+  Roster roster;
   for (size_t site = 0; site < sizes.size(); ++site) {
     for (size_t i = 0; i < sizes[site]; ++i) {
       roster.seats[std::format("{}.{}", site, i)].labels.site = std::to_string(site);
@@ -96,7 +96,6 @@ TEST(RuleOfVoters, EitherOfTwoSitesAnswersAloneButCommitsOnlyOnceTheOtherIsForgo
   }
 }
 
-// So origins of 0.3.0 and of this release can share a tier until the switch.
 TEST(RuleOfVoters, WithoutDomainsItIsAPlainMajorityAndThreeCopies) {
   for (size_t size = 1; size <= 8; ++size) {
     const Roster roster = TierOf({size});

@@ -195,7 +195,7 @@ class Batcher::Batch {
     open_series_.clear();
     const TableState& state = history.state();
     const auto appends = [](const Slot& slot) { return slot.rider->append.has_value(); };
-    const bool takes = state.head > 0 && !state.dropped() && core_.peers().switched();
+    const bool takes = state.head > 0 && !state.dropped();
     std::optional<format::Root> head;
     if (takes && std::ranges::any_of(slots_, appends)) {
       LACUNA_ASSIGN(head_, history.At(state.head));

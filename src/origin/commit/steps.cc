@@ -5,7 +5,7 @@
 
 #include "format/new_table.h"
 #include "format/request.h"
-#include "net/later_rules.h"
+#include "net/rules.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/graph.h"
 
@@ -52,15 +52,8 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
 }
 
 Status CheckAllCanRead(const format::Root& root, const Peers& peers) {
-  if (root.tree.summary.marked_rows > 0 && !peers.switched()) {
-    return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "a version with marked rows needs every origin upgraded");
-  }
-  if (!root.tree.moves || peers.membership().rules >= net::kRulesWithMoves) return {};
-  return Fail(Code::kConflict, Reason::kUnknownFormat,
-              "nothing was committed: origins before 0.5.0 can't read a version with upserted "
-              "rows. Upgrade and start every origin, or forget those that are gone; `lacuna "
-              "cluster status` lists them");
+  if (!root.tree.moves || peers.membership().rules >= net::kOldestRules) return {};
+  return Fail(Code::kConflict, Reason::kProgramTooOld, "upgrade every origin to 0.5.0 or later");
 }
 
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,

@@ -65,7 +65,7 @@ LinksById AskForNewLinks(Core& core, const std::string& table, const std::vector
                          const Digest& base) {
   Peers& peers = core.peers();
   const auto placement = peers.placement();
-  if (!peers.switched() || placement->active() <= placement->copies(BlobKind::kPage)) return {};
+  if (placement->active() <= placement->copies(BlobKind::kPage)) return {};
   const auto address = [&](size_t member) { return placement->members()[member].address; };
   const auto is_well = [&](size_t member) { return peers.IsWell(address(member)); };
   const std::string reader = address(placement->Rank(Sha256(table), is_well).front());

@@ -16,7 +16,6 @@ using std::chrono::milliseconds;
 constexpr uint64_t kRecordsPerStage = 16;
 constexpr milliseconds kLeftMax = std::chrono::years(100);  // So that no deadline overflows.
 
-// 0.3.0 sends none of this, and reads none. All blobs are then reported.
 struct StagesRequest {
   std::string asker;
   uint64_t membership = 0;  // Duties can't be told from any other.

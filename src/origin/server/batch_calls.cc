@@ -1,6 +1,5 @@
 #include "origin/server/batch_calls.h"
 
-#include "origin/catalog/versions.h"
 #include "origin/grants.h"
 #include "origin/server/catalog_calls.h"
 #include "origin/server/downloads.h"
@@ -43,29 +42,6 @@ net::Task<Status> ServeReceipts(Core& core, CommitQueue& queue, net::AsyncExchan
   LACUNA_CO_TRY(co_await queue.runner()(exchange, answer));
   LACUNA_CO_TRY(reply.status());
   co_return co_await Send(exchange, net::Encode(*reply));
-}
-
-net::Task<Status> ServeSeen(Core& core, CommitQueue& queue, net::AsyncExchange& exchange,
-                            std::string table) {
-  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kBodyBytesMax));
-  LACUNA_CO_ASSIGN(const auto request, net::Decode<net::SeenRequest>(body));
-  Rider rider;
-  const auto look_up = [&]() -> Result<bool> {
-    LACUNA_TRY(core.catalog().Refresh());
-    const History history = core.ledger().Of(table);
-    LACUNA_TRY(CheckExists(history, request.number));
-    LACUNA_ASSIGN(const Record record, history.At(request.number));
-    if (request.mark) rider.seen = {record.commit_id};
-    return IsOpen(history, request.number);
-  };
-  Result<bool> was_open = Error{};
-  const std::function<void()> work = [&] { was_open = look_up(); };
-  LACUNA_CO_TRY(co_await queue.runner()(exchange, work));
-  LACUNA_CO_TRY(was_open.status());
-  co_await queue.Ride(exchange, table, rider);  // With nothing to mark, it confirms the answer.
-  LACUNA_CO_TRY(rider.outcome.status());
-  const std::string reply = net::Encode(net::SeenReply{request.mark || !*was_open});
-  co_return co_await Send(exchange, reply);
 }
 
 }  // namespace lacuna::origin

@@ -10,8 +10,5 @@ namespace lacuna::origin {
 net::Task<Status> ServeAppend(Core& core, CommitQueue& queue, net::AsyncExchange& exchange);
 net::Task<Status> ServeReceipts(Core& core, CommitQueue& queue, net::AsyncExchange& exchange,
                                 std::string table);
-// What publishers of 0.3.0 call in place of that.
-net::Task<Status> ServeSeen(Core& core, CommitQueue& queue, net::AsyncExchange& exchange,
-                            std::string table);
 
 }  // namespace lacuna::origin

@@ -259,13 +259,11 @@ NoticeBoard::NoticeBoard(Core& core, std::shared_ptr<const net::TlsContext> tls)
 NoticeBoard::~NoticeBoard() = default;
 
 bool NoticeBoard::Takes(std::string_view path) {
-  return path == net::kHeartbeatPath || path == net::kNoticesPath || path == net::kSpreadPath;
+  return path == net::kHeartbeatPath || path == net::kSpreadPath;
 }
 
 net::Task<Status> NoticeBoard::Serve(net::AsyncExchange& exchange) {
-  const std::string_view path = exchange.request().Path();
-  if (path == net::kHeartbeatPath) return Heartbeat(exchange);
-  return path == net::kNoticesPath ? Listen(exchange) : Spread(exchange);
+  return exchange.request().Path() == net::kHeartbeatPath ? Heartbeat(exchange) : Spread(exchange);
 }
 
 void NoticeBoard::LookAtHeads() {
@@ -355,30 +353,6 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
   }
   const std::string text = net::ToJson(reply);
   co_return co_await exchange.Write(text);
-}
-
-net::Task<Status> NoticeBoard::Listen(net::AsyncExchange& exchange) {
-  LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kNoticeRequestBytesMax));
-  LACUNA_CO_ASSIGN(auto request, net::FromJson<net::NoticeRequest>(body));
-  LACUNA_CO_TRY(Admit(*exchange.peer(), request));
-  // An origin that is cut off from the catalog would never have news, so send the host elsewhere.
-  LACUNA_CO_TRY(catalog_.health());
-
-  const net::Signal woken(co_await boost::asio::this_coro::executor);
-  net::NoticeReply reply;
-  {
-    const Listening listening(*this, request, woken);
-    const std::stop_token gone = exchange.stop_token();
-    const std::stop_callback on_gone(gone, [&woken] { woken.Notify(); });
-    const Deadline deadline = After(net::kNoticeWait);
-    // GCC evaluates a co_await in a loop's condition even where && should skip it.
-    for (bool in_time = true; in_time;) {
-      reply = tables_->NewsFor(request, net::kNoticeWait);
-      if (!reply.tables.empty() || gone.stop_requested()) break;
-      in_time = co_await woken.Wait(deadline);
-    }
-  }
-  co_return co_await Send(exchange, net::ToJson(reply));
 }
 
 net::Task<Status> NoticeBoard::Spread(net::AsyncExchange& exchange) {

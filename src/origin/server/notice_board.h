@@ -48,7 +48,6 @@ class NoticeBoard {
   static Status Admit(const net::Identity& client, net::NoticeRequest& request);
   net::Task<Status> Heartbeat(net::AsyncExchange& exchange);
   net::Task<Status> Pulse(net::AsyncExchange& exchange, const net::HeartbeatRequest& request);
-  net::Task<Status> Listen(net::AsyncExchange& exchange);
   net::Task<Status> Spread(net::AsyncExchange& exchange);
   void NoteDrops(const std::vector<History>& histories);
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <tuple>
 
+#include "net/rules.h"
 #include "origin/catalog/messages.h"
 #include "origin/fleet/fleet.h"
 
@@ -86,9 +87,8 @@ net::ClusterStatus GatherStatus(Core& core, const RepairService& repair) {
     Result<net::OriginStatus> status = repair.status();
     if (member.address != core.peers().self()) {
       status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
-      // Its ping has no clock, so it counts for nothing in a check of the catalog.
-      if (status && !net::ParseMessage(**answer).contains("clock")) {
-        status->problem = "it is of a release before 0.3.0, and takes no part; upgrade it";
+      if (status && status->rules < net::kOldestRules) {
+        status->problem = "it is of a release before 0.5.0; upgrade it";
       }
       if (status) backlogs[member.address] = BacklogIn(**answer);
       ++answer;
@@ -137,7 +137,7 @@ Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
 Result<Roster> ReadRoster(Core& core) {
   if (core.peers().lone()) return Roster();
   LACUNA_ASSIGN(const Roster roster, core.catalog().ReadRoster());
-  // Commands need only the standings, and those of 0.3.0 can read no more.
+  // Commands need only the standings, and an earlier release's would refuse later rules.
   return Roster{.seats = roster.seats};
 }
 

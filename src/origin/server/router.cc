@@ -21,9 +21,9 @@
 #include "origin/server/batch_calls.h"
 #include "origin/server/catalog_calls.h"
 #include "origin/server/census.h"
-#include "origin/server/old_clients.h"
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
+#include "origin/server/release_check.h"
 #include "origin/server/replies.h"
 #include "origin/server/roots_call.h"
 #include "origin/server/word.h"
@@ -62,9 +62,8 @@ net::Headers CrowdHeader(std::optional<uint32_t> others) {
 
 bool IsWrite(Call call) {
   return call == Call::kFindCommit || call == Call::kCommit || call == Call::kExpire ||
-         call == Call::kKeep || call == Call::kSeen || call == Call::kPutFile ||
-         call == Call::kPutMetadata || call == Call::kClaim || call == Call::kDrop ||
-         call == Call::kReceipts;
+         call == Call::kKeep || call == Call::kPutFile || call == Call::kPutMetadata ||
+         call == Call::kClaim || call == Call::kDrop || call == Call::kReceipts;
 }
 
 // Any success would tell another origin that this one is up, so an origin's certificate counts as a
@@ -177,6 +176,7 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   const NamedRequests::Entry named(named_,
                                    exchange.request().headers.Find(net::kRequestNameHeader));
   Status served = CheckFitToServe(exchange);
+  if (served) served = CheckClientRelease(exchange.request());
   if (served) served = CheckMeansThisTier(core_, exchange.request().headers);
   if (served) served = CheckMeansThisSeat(core_, exchange.request().headers);
   if (served) served = co_await Dispatch(exchange);
@@ -326,9 +326,6 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (const Status granted = CheckGrant(*exchange.peer(), *route); !granted) {
     return Refuse(granted.error());
   }
-  if (const Status served = CheckClientRelease(route->call, request.headers); !served) {
-    return Refuse(served.error());
-  }
   return DispatchCall(exchange, *route);
 }
 
@@ -370,8 +367,6 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
                     [this, call](auto body) { return AnswerChange(core_, call, body); });
     case Call::kReceipts:
       return ServeReceipts(core_, commit_queue_, exchange, table);
-    case Call::kSeen:
-      return ServeSeen(core_, commit_queue_, exchange, table);
     case Call::kSuspect:
       return AtOnce(exchange, [this, table](std::string_view body) -> Reply {
         LACUNA_ASSIGN(const auto blobs, net::DecodeBlobs(body));

@@ -17,7 +17,7 @@ Exposure Tier(std::string_view origins, std::string_view etcd) {
   const auto labels = [](char site) {
     return net::Labels{site == '-' ? "" : std::string(1, site)};
   };
-  Exposure tier{.roster = {.rules = net::kRules}};
+  Exposure tier;
   for (size_t i = 0; i < origins.size(); ++i) {
     tier.roster.seats[std::format("o{}:1", i)].labels = labels(origins[i]);
   }

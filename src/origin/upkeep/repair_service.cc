@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "net/later_rules.h"
+#include "net/rules.h"
 #include "origin/bucket/bucket.h"
 #include "origin/catalog/versions.h"
 #include "origin/fleet/fleet.h"

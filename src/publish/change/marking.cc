@@ -6,16 +6,10 @@
 
 namespace lacuna::publish {
 
-Result<Means> MeansOf(Table& table, const format::Root& root, Means usual) {
+Means MeansOf(const format::Root& root, Means usual) {
   const auto chosen = root.properties.find(kMarksProperty);
-  const bool has_chosen = chosen != root.properties.end();
-  if (has_chosen ? chosen->second != kMarksOn : usual == Means::kErase) return Means::kErase;
-  LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());
-  if (tier.switched()) return Means::kMark;
-  if (!has_chosen) return Means::kErase;
-  return Fail(
-      Code::kConflict, Reason::kUnknownFormat,
-      "rows can't be marked until every origin is upgraded; finish that, or give --no-mark");
+  if (chosen == root.properties.end()) return usual;
+  return chosen->second == kMarksOn ? Means::kMark : Means::kErase;
 }
 
 Result<bool> KeepsRowNumbers(Table& table, const format::NamedFile& file, uint64_t rows) {

@@ -14,9 +14,11 @@ inline constexpr const char* kMarksProperty = "marks";
 inline constexpr const char* kMarksOn = "on";
 inline constexpr const char* kMarksOff = "off";
 
-// What the table has chosen, or else `usual`. A tier that has not switched to this release's rules
-// may have origins that can't read marks. There it gives kErase, or fails if the table chose marks.
-Result<Means> MeansOf(Table& table, const format::Root& root, Means usual);
+// What the table has chosen, or else `usual`.
+Means MeansOf(const format::Root& root, Means usual);
+inline Result<Means> MeansOf(Table& /*table*/, const format::Root& root, Means usual) {
+  return MeansOf(root, usual);
+}
 
 // Whether the user's file, of that many rows, is stored by itself with each row in its place.
 Result<bool> KeepsRowNumbers(Table& table, const format::NamedFile& file, uint64_t rows);

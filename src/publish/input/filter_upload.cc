@@ -89,8 +89,6 @@ std::optional<MadeFilters> MakeFilters(const format::SealedFile& file, size_t th
 Result<std::optional<format::FilterFile>> UploadFilters(Table& table,
                                                         const std::optional<MadeFilters>& filters) {
   if (!filters) return std::nullopt;
-  LACUNA_ASSIGN(const net::Membership tier, table.tier().GetMembership());
-  if (!tier.switched()) return std::nullopt;
   LACUNA_TRY(Upload(table, filters->file.bytes, *filters->file.footer));
   return filters->described;
 }

@@ -1,4 +1,4 @@
-"""Hosts and publishers of releases before 0.3.0 are turned away."""
+"""Requests that only a program before 0.5.0 sends are refused, with the upgrade step."""
 
 import contextlib
 import json
@@ -31,5 +31,13 @@ def test_they_are_told_to_upgrade(shared_cluster, append, path, message):
         link.putheader("Content-Length", str(len(body)))
         link.endheaders(body)
         reply = json.load(link.getresponse())
-    assert reply["reason"] == "unknown_format" and "upgrade this machine" in reply["message"]
+    assert reply["reason"] == "program_too_old" and "upgrade this machine" in reply["message"]
     assert heads(shared_cluster)["aged"] == token
+
+
+@pytest.mark.parametrize("path", ["/v1/notices", "/v1/tables/aged/seen"])
+def test_so_are_the_calls_that_only_they_make(shared_cluster, path):
+    context = tls_context(shared_cluster.publisher_config)
+    with contextlib.closing(OriginConnection(shared_cluster.origin, context)) as link:
+        reply = link.post(path, number=1, mark=True, listener="", tables={})
+    assert reply["reason"] == "program_too_old" and "upgrade this machine" in reply["message"]

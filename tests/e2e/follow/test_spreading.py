@@ -124,7 +124,9 @@ def test_only_a_tables_readers_hear_of_it_and_only_its_publishers_spread(cluster
         return OriginConnection(cluster.origin, tls_context(config), 15).post(path, **message)
 
     def news(config):
-        return call(config, "/v1/notices", listener="", tables={"t": cursor, "open": cursor})
+        notices = {"listener": "", "tables": {"t": cursor, "open": cursor}}
+        marks = {"revocations": "", "membership": 0, "drops": 0}
+        return call(config, "/v1/heartbeat", notices=notices, marks=marks)["notices"]
 
     spread = news(cluster.host.config)["tables"]["t"]["spreads"][0]
     assert len(spread["files"]) == 1

@@ -78,7 +78,7 @@ def test_a_certificate_reaches_only_the_tables_that_it_names(cluster, ticks):
     assert link.post("/v1/tables/quotes/head")["head"]["publisher"] == "loader"
     for call in ("head", "history", "metadata", "ranges", "suspect"):
         assert link.post(f"/v1/tables/ticks/{call}")["code"] == "denied"
-    for call in ("commit", "find-commit", "expire", "keep", "seen", "pages", "claim"):
+    for call in ("commit", "find-commit", "expire", "keep", "receipts", "pages", "claim"):
         assert link.post(f"/v1/tables/quotes/{call}")["code"] == "denied"
     # Knowing a file's digest is no way round the grant.
     (licensed,) = cluster.origin.data.glob("blobs/ticks/*.file")

@@ -1,0 +1,15 @@
+// The numbers of the rules and formats that a tier of origins can follow. A tier goes on to a later
+// number once all its origins can follow that, and records this *switch* in its roster. An origin
+// that can't follow the recorded number takes no part. journal/switch.md gives the reasons.
+#pragma once
+
+#include <cstdint>
+
+namespace lacuna::net {
+
+// Those of 0.5.0. An origin of this release works only beside origins that can follow them. Stored
+// rosters may also have 0 (up to 0.3.0) or 1 (0.4.0), which the first check of the catalog raises.
+inline constexpr uint64_t kOldestRules = 2;
+inline constexpr uint64_t kLatestRules = kOldestRules;
+
+}  // namespace lacuna::net

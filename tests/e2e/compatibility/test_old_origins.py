@@ -1,0 +1,56 @@
+"""An origin refuses to work beside one of a release before 0.5.0, and changes none of its rules."""
+
+import json
+import ssl
+
+from harness.program import wait_until
+from harness.tier import etcdctl, tier_status
+from support.loopback_server import LoopbackServer
+from support.tiers import ask_head, replace_catalog, start_all
+
+ROSTER = "lacuna/1/state/roster"
+
+
+class OldOrigin(LoopbackServer):
+    """Answers a ping as 0.4.0 does, whose rules have the number 1."""
+
+    def __init__(self, cluster):
+        self.status = tier_status(cluster)[cluster.origin.address] | {"rules": 1}
+        folder, settings = cluster.origin.config.parent, cluster.origin.settings
+        tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(folder / settings["cert"], folder / settings["key"])
+        super().__init__(tls)
+
+    def answer(self, request):
+        if request.path != "/v1/tier/status":
+            return 404, b"", {"Connection": "close"}
+        return 200, json.dumps(self.status).encode(), {"Connection": "close"}
+
+
+def stored_roster(cluster):
+    return json.loads(etcdctl(cluster.catalogs[0], "get", ROSTER, "--print-value-only"))
+
+
+def test_it_is_named_until_it_is_gone(make_tier):
+    cluster, ticks = make_tier(3, 0)
+    with OldOrigin(cluster) as old:
+        for origin in cluster.origins:
+            origin.destroy()
+        replace_catalog(cluster)
+        addresses = [old.address, *(origin.address for origin in cluster.origins)]
+        seats = {address: {"revision": 0, "standing": "active"} for address in addresses}
+        roster = {"origins": seats, "rules": 1}
+        text = json.dumps(roster, sort_keys=True, separators=(",", ":"))
+        etcdctl(cluster.catalogs[0], "put", ROSTER, text)
+        start_all(cluster.origins)
+
+        def problem():
+            return tier_status(cluster)[cluster.origin.address]["problem"]
+
+        wait_until(lambda: f"{old.address} is of a release before 0.5.0" in problem(), "a refusal")
+        assert ask_head(cluster, cluster.origin) == "catalog_unavailable"
+        assert stored_roster(cluster) == roster
+    wait_until(lambda: f"lacuna cluster forget {old.address}" in problem(), "the way on")
+    cluster.run("cluster", "forget", old.address)
+    ticks.append()
+    assert stored_roster(cluster)["rules"] >= 2
