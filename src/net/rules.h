@@ -10,6 +10,9 @@ namespace lacuna::net {
 // Those of 0.5.0. An origin of this release works only beside origins that can follow them. Stored
 // rosters may also have 0 (up to 0.3.0) or 1 (0.4.0), which the first check of the catalog raises.
 inline constexpr uint64_t kOldestRules = 2;
-inline constexpr uint64_t kLatestRules = kOldestRules;
+// The roster may have Roster::ids and Seat::mere_join. 0.5.0 would drop those, and its every
+// compare-and-set of the roster would then fail.
+inline constexpr uint64_t kRulesWithIds = 3;
+inline constexpr uint64_t kLatestRules = kRulesWithIds;
 
 }  // namespace lacuna::net

@@ -153,18 +153,19 @@ Result<std::string> Change(net::Tier& tier, std::string_view path, const std::st
               reply.error().message);
 }
 
-Result<uint64_t> RevisionOfSeat(net::Tier& tier, const std::string& address) {
+Result<origin::Seat> SeatOf(net::Tier& tier, const std::string& address) {
   const auto roster = origin::ParseReply<origin::Roster>(
       tier.Post({}, origin::kRosterPath, "{}", {After(kTimeout)}));
   LACUNA_TRY(roster);
   const auto seat = roster->seats.find(address);
-  return seat == roster->seats.end() ? 0 : seat->second.revision;
+  return seat == roster->seats.end() ? origin::Seat() : seat->second;
 }
 
 Status SetStanding(net::Tier& tier, const std::string& address, origin::Standing standing,
                    std::string_view outcome, std::ostream& out = std::cout) {
-  LACUNA_ASSIGN(const uint64_t revision, RevisionOfSeat(tier, address));
-  const std::string request = net::ToJson(origin::StandingRequest{address, standing, revision});
+  LACUNA_ASSIGN(const origin::Seat seat, SeatOf(tier, address));
+  const std::string request =
+      net::ToJson(origin::StandingRequest{address, standing, seat.revision, seat});
   LACUNA_ASSIGN(const std::string reply,
                 Change(tier, origin::kStandingPath, request, {After(kTimeout)}));
   LACUNA_ASSIGN(const net::Membership membership, net::Decode<net::Membership>(reply));

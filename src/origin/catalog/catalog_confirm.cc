@@ -38,10 +38,19 @@ bool EnoughAreUp(const Roster& roster, Peers& peers) {
   return are_enough();
 }
 
+// Whether nobody has changed the seat's standing since the command looked. The tier itself raises a
+// seat's revision when it moves a vote, as it does just after a join.
+bool IsAsSeen(const Seat& seat, const StandingRequest& request) {
+  if (!request.revision || seat.revision <= *request.revision) return true;
+  return request.seen && request.seen->standing == seat.standing &&
+         request.seen->returns == seat.returns;
+}
+
 // Returns false if an earlier copy of the request has done it.
 Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool confirmed,
                     Roster& roster) {
-  const auto& [address, standing, seen] = request;
+  const std::string& address = request.address;
+  const Standing standing = request.standing;
   const bool forgets = standing == Standing::kForgotten;
   const bool first = roster.seats.empty();
   for (const std::string& seed : peers.seeds()) {
@@ -53,7 +62,7 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
   }
   Seat& seat = found->second;
-  if (seen && seat.revision > *seen) {
+  if (!IsAsSeen(seat, request)) {
     if (seat.standing == standing) return false;
     return Fail(Code::kConflict, Reason::kTableChanged,
                 "the standing of {} has changed since this command began, so it changed nothing; "
@@ -61,11 +70,10 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 address);
   }
   const bool is_outside = !Members(roster, {}).contains(peers.self());
-  if (standing == Standing::kActive) {
-    LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
-    if (seat.standing != standing) ++seat.returns;
-  }
-  seat.standing = standing;
+  if (standing == Standing::kActive) LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
+  const Roster before = roster;
+  const bool goes_back = standing < std::exchange(seat.standing, standing);
+  if (goes_back || PromisesMore(roster, before)) ++seat.returns;
   seat.revision += confirmed ? 1 : kRevisionsInDoubt;
   // Every origin has moved, perhaps back, and there is no member left to let them join.
   if (forgets && is_outside && roster.With(Standing::kActive).empty()) {

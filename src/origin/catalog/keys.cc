@@ -3,8 +3,10 @@
 #include <charconv>
 
 #include "format/token.h"
+#include "net/rules.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/packs.h"
+#include "origin/store/database.h"
 
 namespace lacuna::origin {
 
@@ -183,10 +185,12 @@ void AddPack(const std::string& table, const std::vector<Record>& records,
   }
 }
 
-bool IsOfNewRules(const Entry& entry) {
-  if (entry.key != kRosterKey) return entry.key.starts_with(kPackPrefix);
+std::optional<DatabaseFormat> FormatNeededFor(const Entry& entry) {
+  if (entry.key.starts_with(kPackPrefix)) return DatabaseFormat::kOf040;
+  if (entry.key != kRosterKey) return std::nullopt;
   const Result<Roster> roster = ValueOf<Roster>(entry);
-  return roster && roster->rules > 0;
+  if (!roster || roster->rules == 0) return std::nullopt;
+  return roster->rules < net::kRulesWithIds ? DatabaseFormat::kOf040 : DatabaseFormat::kWithTierIds;
 }
 
 bool Change::Full() const {

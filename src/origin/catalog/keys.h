@@ -16,6 +16,8 @@
 
 namespace lacuna::origin {
 
+enum class DatabaseFormat : uint8_t;
+
 // Of each table, a tier's catalog keeps this many records. The ledgers have the rest.
 inline constexpr uint64_t kRecordsInCatalog = 64;
 
@@ -62,8 +64,8 @@ Entry EntryOf(const std::string& table, const Record& record);
 Entry EntryOf(const std::string& name, const Tag& tag);
 Entry SettledEntry(int64_t settled_ms);
 Entry AcceptedEntry(int64_t accepted_ms);
-// Whether 0.3.0 must not open a store that has it.
-bool IsOfNewRules(const Entry& entry);
+// The format that a database must have to hold it, if that is not the first.
+std::optional<DatabaseFormat> FormatNeededFor(const Entry& entry);
 
 // The keys of the records that should be in packs (packs.h).
 Transaction::Range KeysToPack(const std::string& table, const TableState& state);

@@ -126,6 +126,9 @@ struct StandingRequest {
   Standing standing = Standing::kActive;
   // Of its seat, as the command saw it. A request that is late then reverses nothing.
   std::optional<uint64_t> revision;
+  // The whole seat, by which an origin can tell that only its vote has moved since. Commands and
+  // origins of 0.5.0 go by `revision` alone.
+  std::optional<Seat> seen;
 };
 
 struct AcceptRequest {
@@ -159,7 +162,7 @@ void from_json(const nlohmann::json& in, Retention& retention);
 LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected,
                   restored, lost_times, misdated_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
-LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes, returns)
+LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes, returns, mere_join)
 void to_json(nlohmann::json& out, const Roster& roster);
 void from_json(const nlohmann::json& in, Roster& roster);
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms, accepted_ms)
@@ -176,7 +179,7 @@ LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, 
                   lease_for_stage, lists_untold, keeps_room)
 LACUNA_GROWN_JSON(HoldReply, (instance, present), untold, bad)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
-LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)
+LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision, seen)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms)
 
 template <typename Message>

@@ -128,7 +128,7 @@ void Peers::SetRoster(const Roster& roster) {
   const size_t voters = Quorum(roster).voters().size();
   TierShape shape{.copies = placement->copies(),
                   .domains = static_cast<uint64_t>(placement->domains().level())};
-  for (const auto& [address, seat] : roster.seats) shape.arrivals += 1 + seat.returns;
+  for (const auto& [address, seat] : roster.seats) shape.arrivals += seat.arrivals();
   const MutexLock lock(mutex_);
   const TierShape before = std::exchange(shape_, shape);
   if (placement_ && (before != shape || placement_->members() != placement->members())) {

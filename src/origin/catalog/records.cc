@@ -20,8 +20,9 @@ const Value& ValueOrEmpty(const std::map<std::string, Value>& values, const std:
 // Seats of one revision differ only if a catalog was lost between a change and its confirmation.
 // Every origin must then choose the same one.
 bool IsLater(const Seat& seat, const Seat& other) {
-  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes, seat.returns) >
-         std::tie(other.revision, other.standing, other.labels, other.votes, other.returns);
+  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes, seat.returns,
+                  seat.mere_join) > std::tie(other.revision, other.standing, other.labels,
+                                             other.votes, other.returns, other.mere_join);
 }
 
 }  // namespace

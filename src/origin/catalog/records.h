@@ -19,11 +19,13 @@ namespace lacuna::origin {
 
 // What says whether a tier has come to promise more of a version's copies than it once did.
 struct TierShape {
-  uint64_t copies = 0;    // That it can make of each blob.
-  uint64_t arrivals = 0;  // How often an origin has joined it, or made one of Seat::returns.
-  uint64_t domains = 0;   // A net::Domains::Level.
+  uint64_t copies = 0;  // That it can make of each blob.
+  // The sum of Seat::arrivals(). It also tells of a tier that has shrunk and grown back since.
+  uint64_t arrivals = 0;
+  uint64_t domains = 0;  // A net::Domains::Level.
 
-  // Losing origins does not count. Repair makes up for that, and no commit waits for it.
+  // Losing origins does not count, and nor does replacing them. Repair makes up for a loss, and no
+  // commit waits for it.
   bool Outgrows(const TierShape& earlier) const {
     return copies > earlier.copies || arrivals != earlier.arrivals || domains > earlier.domains;
   }
@@ -183,9 +185,15 @@ struct Seat {
   Standing standing = Standing::kActive;
   uint64_t revision = 0;  // Rises with every change.
   net::Labels labels;
-  bool votes = true;     // Whether it counts towards a majority, while it is active.
-  uint64_t returns = 0;  // How often it has become active again, or moved to another domain.
+  bool votes = true;  // Whether it counts towards a majority, while it is active.
+  // How often it has gone back to an earlier standing or moved to another domain, or its leaving
+  // has given the tier better domains.
+  uint64_t returns = 0;
+  // Its join gave the tier no more copies and no better domains. Joins under 0.5.0 did not say.
+  bool mere_join = false;
 
+  // How many of its changes may have left older files short of what the tier then promised.
+  uint64_t arrivals() const { return returns + (mere_join ? 0 : 1); }
   bool operator==(const Seat&) const = default;
 };
 

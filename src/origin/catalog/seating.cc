@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "net/placement.h"
 #include "net/rules.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
@@ -129,10 +130,19 @@ Status CheckMayBeActive(const Roster& roster, const std::string& address,
               domains.noun(), address);
 }
 
-Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net::Labels& labels) {
+bool PromisesMore(const Roster& roster, const Roster& before) {
+  const net::Placement now(MembershipOf(roster).members);
+  const net::Placement then(MembershipOf(before).members);
+  return now.copies() > then.copies() || now.domains().level() > then.domains().level();
+}
+
+Result<Roster> WithNewSeat(const Roster& roster, const std::string& address,
+                           const net::Labels& labels) {
   LACUNA_TRY(CheckMayBeActive(roster, address, labels));
-  roster.seats[address] = {.labels = labels};
-  return roster;
+  Roster joined = roster;
+  Seat& seat = joined.seats[address] = {.labels = labels};
+  seat.mere_join = roster.rules >= net::kRulesWithIds && !PromisesMore(joined, roster);
+  return joined;
 }
 
 Result<Roster> FirstRoster(Peers& peers) {

@@ -28,8 +28,11 @@ net::Labels Relabel(const net::Labels& recorded, const net::Labels& wanted);
 // Fails if an origin with these labels, once active, would leave the tier without its domains.
 Status CheckMayBeActive(const Roster& roster, const std::string& address,
                         const net::Labels& labels);
+// Whether a file has more copies, or copies in larger failure domains, under `roster`.
+bool PromisesMore(const Roster& roster, const Roster& before);
 // The roster once this origin has joined it. Fails as CheckMayBeActive() does.
-Result<Roster> WithNewSeat(Roster roster, const std::string& address, const net::Labels& labels);
+Result<Roster> WithNewSeat(const Roster& roster, const std::string& address,
+                           const net::Labels& labels);
 
 // The roster of a new tier, with its origins' labels and the latest rules that they all can follow.
 // Fails if one of them is silent, or is of a release before 0.5.0.

@@ -42,6 +42,29 @@ TEST(Seating, TheSwitchIsNeverTakenBack) {
   EXPECT_EQ(switched.rules, net::kOldestRules);
 }
 
+// Whether commits must count their tables' older files once an origin at `site` has joined those.
+bool JoinCounts(const std::vector<std::string>& sites, const std::string& site,
+                uint64_t rules = net::kLatestRules) {
+  Roster roster{.rules = rules};
+  for (const std::string& each : sites) {
+    roster.seats[std::to_string(roster.seats.size())].labels.site = each;
+  }
+  return WithNewSeat(roster, "new", {site})->seats.at("new").arrivals() > 0;
+}
+
+TEST(Seating, AJoinCountsOnlyIfItRaisesCopiesOrDomains) {
+  EXPECT_TRUE(JoinCounts({""}, ""));
+  EXPECT_TRUE(JoinCounts({"", ""}, ""));
+  EXPECT_TRUE(JoinCounts({"east", "east", "east"}, "west"));
+  EXPECT_FALSE(JoinCounts({"", "", ""}, ""));
+  EXPECT_FALSE(JoinCounts({"east", "east", "west"}, "west"));
+  EXPECT_FALSE(JoinCounts({"east", "east", "west"}, "north"));
+}
+
+TEST(Seating, EveryJoinCountsBesideOriginsThatCannotRecordOtherwise) {
+  EXPECT_TRUE(JoinCounts({"", "", ""}, "", net::kOldestRules));
+}
+
 TEST(Seating, LabelsStayUntilOthersAreGiven) {
   const net::Labels recorded{"east", "1", 1'000'000};
   EXPECT_EQ(Relabel(recorded, {"", "", 1'020'000}), recorded);

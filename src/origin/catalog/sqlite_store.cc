@@ -201,7 +201,7 @@ Status SqliteStore::WriteLocked(const std::vector<Entry>& entries,
     for (const Entry& entry : entries) {
       LACUNA_TRY(database_->Run("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", entry.key,
                                 entry.value, Checksum(entry)));
-      if (IsOfNewRules(entry)) LACUNA_TRY(MarkSwitched(*database_));
+      if (const auto format = FormatNeededFor(entry)) LACUNA_TRY(RaiseFormat(*database_, *format));
     }
     for (const Transaction::Range& range : erasures) {
       LACUNA_TRY(

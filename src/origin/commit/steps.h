@@ -28,7 +28,8 @@ Status CheckAllCanRead(const format::Root& root, const Peers& peers);
 
 // A commit counts only the copies of what it adds, and relies on its parent's for the rest. But
 // those were made for the tier as it was then, which is `counted_for`. If it has outgrown that,
-// this counts all the copies under `root`, and makes those that are lacking.
+// this counts all the copies under `root`, and makes those that are lacking. An origin that merely
+// joins takes no copy away and raises no promise, so it costs a commit nothing.
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,
                       const Digest& root, const TierShape& counted_for, const std::string& stage);
 

@@ -5,20 +5,18 @@
 #include "format/bad_sector.h"
 
 namespace lacuna::origin {
-namespace {
-
-// Also the version of the whole data folder's layout.
-constexpr int kFormatVersion = 1;
-constexpr int kSwitchedFormatVersion = 2;
-
-}  // namespace
 
 Result<std::unique_ptr<Database>> OpenUnchecked(FileSystem& file_system, const Path& path,
                                                 const std::string& schema,
                                                 Database::Readers readers) {
-  auto opened = Database::Open(file_system, path, kFormatVersion, schema, readers);
-  if (opened || opened.error().reason != Reason::kUnknownFormat) return opened;
-  return Database::Open(file_system, path, kSwitchedFormatVersion, schema, readers);
+  const auto open = [&](DatabaseFormat format) {
+    return Database::Open(file_system, path, static_cast<int>(format), schema, readers);
+  };
+  for (const DatabaseFormat format : {DatabaseFormat::kOf010, DatabaseFormat::kOf040}) {
+    auto opened = open(format);
+    if (opened || opened.error().reason != Reason::kUnknownFormat) return opened;
+  }
+  return open(DatabaseFormat::kWithTierIds);
 }
 
 Status CheckPages(Database& database, const Path& path) {
@@ -36,8 +34,12 @@ Result<std::unique_ptr<Database>> OpenChecked(FileSystem& file_system, const Pat
   return database;
 }
 
-Status MarkSwitched(Database& database) {
-  return database.Run(std::format("PRAGMA user_version = {}", kSwitchedFormatVersion));
+Status RaiseFormat(Database& database, DatabaseFormat format) {
+  int64_t stored = 0;
+  LACUNA_TRY(
+      database.Query("PRAGMA user_version", [&](const SqlRow& row) { stored = row.Int(0); }));
+  if (stored >= static_cast<int64_t>(format)) return {};
+  return database.Run(std::format("PRAGMA user_version = {}", static_cast<int>(format)));
 }
 
 bool IsDamage(FileSystem& file_system, const Path& path, const Error& failure) {

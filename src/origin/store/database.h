@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
 #include <string>
 
@@ -25,8 +26,12 @@ bool IsDamage(FileSystem& file_system, const Path& path, const Error& failure);
 // Renames a damaged database to `path`.damaged, so that the next open makes an empty one.
 Status SetAside(FileSystem& file_system, const Path& path, const Error& damage);
 
-// Raises its format number, so that 0.3.0 refuses to start on the folder. It would otherwise take
-// what it can't read for damage.
-Status MarkSwitched(Database& database);
+// The formats that an origin's database has, all with one schema. Each differs from the others in
+// two bits, so that a flipped bit is told from another format.
+enum class DatabaseFormat : uint8_t { kOf010 = 1, kOf040 = 2, kWithTierIds = 4 };
+
+// Raises its format number, so that earlier releases refuse to start on the folder. They would
+// otherwise take what they can't read for damage. It never lowers the number.
+Status RaiseFormat(Database& database, DatabaseFormat format);
 
 }  // namespace lacuna::origin

@@ -283,6 +283,49 @@ def test_a_commit_does_not_wait_for_the_copies_of_an_origin_that_leaves(make_tie
     assert count_short_files(cluster) > 0
 
 
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("change", ["append", "replace a file", "tag eod t", "drop t --undo"])
+def test_a_change_does_not_wait_for_the_copies_of_an_origin_that_is_replaced(
+    make_tier, size, change
+):
+    cluster, ticks = make_tier(size, repair_rate="1K")
+    publish_large_table(cluster, ticks)
+    cluster.publish("t", small := ticks.new_file())
+    if change.startswith("drop"):
+        cluster.run("drop", "t")
+    (dead := cluster.origins.pop()).destroy()
+    new = add_origin(cluster)
+    wait_until(lambda: new.address in tier_status(cluster), "the join")
+    cluster.run("cluster", "forget", dead.address)
+    if change == "append":
+        cluster.publish("t", ticks.new_file())
+    elif change == "replace a file":
+        cluster.publish("t", "--remove", small.name, ticks.new_file())
+    else:
+        cluster.run(*change.split())
+    assert count_short_files(cluster) > 10
+    assert "any two origins" not in cluster.run("cluster", "status").stdout
+
+
+def test_a_site_that_comes_back_as_an_origin_leaves_has_the_older_files(make_tier):
+    """No one join raises the domains here, and they end as they were at the last commit."""
+    cluster, ticks = make_tier(3, repair_rate="1K", site="east")
+    west = add_origin(cluster, "west", site="west")
+    sites = {origin.address: "east" for origin in cluster.origins}
+    wait_for_sites(cluster, sites | {west.address: "west"})
+    head = [ticks.append(rows=15_000) for _ in range(4)][-1]
+    cluster.origins.pop().destroy()
+    cluster.run("cluster", "forget", west.address)
+    for name, site in (("unlabelled", None), ("new-west", "west")):
+        add_origin(cluster, name, site=site)
+        wait_until(lambda: len(tier_status(cluster)) == len(cluster.origins), "the join")
+    (unlabelled := cluster.origins.pop(3)).destroy()
+    cluster.run("cluster", "forget", unlabelled.address)
+    wait_for_head(cluster, head)
+    ticks.append()
+    assert len(holders(cluster.origins[3:], "*.file")) == 5
+
+
 def test_a_second_site_has_the_older_files_of_a_confirmed_version(make_tier):
     cluster, ticks = make_tier(3, repair_rate="1K", site="east")
     head = [ticks.append(rows=15_000) for _ in range(4)][-1]

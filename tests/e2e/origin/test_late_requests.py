@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from harness.config import read_config
+from harness.program import wait_until
 from harness.relay import Relay
 from harness.tier import OriginConnection, tier_status, tls_context
 from support.publishing import heads, listing, values
@@ -128,3 +129,27 @@ def test_a_retirement_that_was_undone_stays_undone(make_cluster, append):
     cluster.run("cluster", "retire", address, "--undo")
     late = link.post("/v1/admin/standing", address=address, standing="retiring", revision=revision)
     assert late["code"] == "conflict" and not tier_status(cluster)[address]["retiring"]
+
+
+def test_a_forget_goes_through_though_the_tier_has_changed_that_seat_meanwhile(make_cluster):
+    """A new capacity raises the seat's revision, as a vote that moves does."""
+    cluster = make_cluster(origins=4, hosts=0)
+    gone = cluster.origins[-1]
+    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+
+    def seat():
+        return link.post("/v1/admin/roster")["seats"][gone.address]
+
+    def forget(seen):
+        request = {"address": gone.address, "revision": seen["revision"], "seen": seen}
+        return link.post("/v1/admin/standing", standing="forgotten", **request)
+
+    wait_until(lambda: gone.address in link.post("/v1/admin/roster").get("seats", {}), "a roster")
+    seen = seat()
+    gone.restart(capacity="1G")
+    wait_until(lambda: seat()["revision"] > seen["revision"], "the new capacity")
+    gone.kill()
+    assert "members" in forget(seen) and seat()["standing"] == "forgotten"
+    for way_back in (["--undo"], []):
+        cluster.run("cluster", "retire", gone.address, *way_back)
+        assert forget(seen)["code"] == "conflict" and seat()["standing"] != "forgotten"
