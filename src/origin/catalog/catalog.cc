@@ -178,9 +178,22 @@ std::vector<net::CatalogMemberStatus> Catalog::members() const {
   return members_;
 }
 
+// The tier may have moved to another etcd, and left this origin with one that never heard of it. So
+// the others' word outranks the catalog's, unless the ledger knows of a later readmission.
+void Catalog::HeedDismissals() {
+  Roster told = peers_.TakeDismissals();
+  if (told.seats.empty() || ledger_.roster().Covers(told)) return;
+  told.Merge(ledger_.roster());
+  if (!told.With(Standing::kForgotten).contains(peers_.self())) return;
+  ledger_.Apply({{.roster = told}});
+  peers_.SetRoster(ledger_.roster());
+  followed_ = {};  // The ledger may now be ahead of the catalog.
+}
+
 Status Catalog::ReadOnce() {
   const MutexLock changing(changing_);
   if (recovery_wanted_.exchange(false)) followed_ = {};
+  HeedDismissals();
   MutexLock reading(reading_);
   LACUNA_ASSIGN(const CatalogStore::Position position, store_->Probe());
   if (position.session == followed_.session) {

@@ -95,6 +95,7 @@ class Catalog {
 
   // Fails once the tier has forgotten this origin. No move to another etcd waits for it then, so
   // the catalog that it reads may have been left behind, and it must tell no client what is there.
+  // It learns of that from the catalog, or from any origin that answers one of its pings.
   Status CheckMember() const;
   // The outcome of the last read.
   Status health() const;
@@ -134,6 +135,7 @@ class Catalog {
   void AwaitCheck();
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   void Release(const Status& status, const std::function<bool(const Waiter&)>& which);
+  void HeedDismissals() LACUNA_REQUIRES(changing_);
   Status ReadOnce();
   Result<bool> Follow(const CatalogStore::Position& position) LACUNA_REQUIRES(changing_);
   Status Check(StoreSession session) LACUNA_REQUIRES(changing_);

@@ -76,20 +76,24 @@ struct Extras {
   std::optional<ClockReading> clock;
   int64_t sync_ms = 0;
   Backlog backlog;
+  std::optional<Roster> roster;  // Only if the origin that asked is forgotten in it.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog, roster)
 
 struct PingRequest {
   std::set<std::string> alarm;
+  std::string from;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm, from)
 
 }  // namespace
 
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time, const Backlog& backlog) {
+                            Duration sync_time, const Backlog& backlog,
+                            std::optional<Roster> roster) {
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
-  reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog});
+  reply.update(
+      Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog, std::move(roster)});
   return net::ToJson(reply);
 }
 
@@ -137,6 +141,7 @@ void Peers::SetRoster(const Roster& roster) {
   most_ = Majority(voters > 0 ? voters : placement->active());
   revision_ = membership.revision;
   rules_ = lone_ ? net::kLatestRules : std::max(rules_, membership.rules);
+  forgotten_ = roster.With(Standing::kForgotten);
   placement_ = std::move(placement);
   wellness_.SetMembers(placement_->members());
 }
@@ -230,15 +235,22 @@ bool Peers::PingIfAlarmed() {
   return true;
 }
 
-void Peers::NotePinged(std::string_view body) {
+bool Peers::NotePinged(std::string_view body) {
   const Result<PingRequest> request = net::FromJson<PingRequest>(body);
   const MutexLock lock(mutex_);
-  if (request) lookout_.HearAlarm(request->alarm, Clock::now());
+  if (!request) return false;
+  lookout_.HearAlarm(request->alarm, Clock::now());
+  return forgotten_.contains(request->from);
+}
+
+Roster Peers::TakeDismissals() {
+  const MutexLock lock(mutex_);
+  return std::exchange(dismissals_, {});
 }
 
 void Peers::Ping(const std::set<std::string>& addresses, const std::set<std::string>& alarm) {
   const std::vector<Question> questions =
-      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm}));
+      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm, self_}));
   const Deadline asked = Clock::now();
   MutexLock lock(mutex_);
   for (const Question& question : questions) wellness_.NoteAsked(question.address, asked);
@@ -281,6 +293,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   if (!status || !extras || !extras->clock) return;
   NoteClock(address, status->time_ms, asked);
   MutexLock lock(mutex_);
+  if (extras->roster) dismissals_.Merge(*extras->roster);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
   liveness.adrift_since = liveness.adrift_since.value_or(asked);

@@ -55,8 +55,10 @@ struct Backlog {
 };
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
+// An origin that the tier has forgotten also gets the roster that says so.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time = {}, const Backlog& backlog = {});
+                            Duration sync_time = {}, const Backlog& backlog = {},
+                            std::optional<Roster> roster = {});
 
 // Of such a reply. All is false if it does not say.
 Backlog BacklogIn(std::string_view ping_reply);
@@ -125,8 +127,12 @@ class Peers {
   void PingRestarting();
   // Pings all if Lookout says so, and returns whether it did. Call it often, on another thread.
   bool PingIfAlarmed();
-  // Takes in the body of another origin's ping.
-  void NotePinged(std::string_view body);
+  // Takes in the body of another origin's ping, and returns whether the tier has forgotten that
+  // origin.
+  bool NotePinged(std::string_view body);
+  // The merged rosters with which others have answered pings since the last call, because they have
+  // forgotten this origin. Empty if none has.
+  Roster TakeDismissals();
   bool IsUp(const std::string& address) const;
   // It is up, and worth waiting for (wellness.h). Ask the others only when the well are too few.
   bool IsWell(const std::string& address) const;
@@ -254,6 +260,8 @@ class Peers {
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> forgotten_ LACUNA_GUARDED_BY(mutex_);
+  Roster dismissals_ LACUNA_GUARDED_BY(mutex_);
   std::optional<Deadline> has_catalog_since_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
   Lookout lookout_ LACUNA_GUARDED_BY(mutex_){self_};

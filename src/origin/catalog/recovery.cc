@@ -183,7 +183,8 @@ void Recovery::AskLedgers() {
         evidence_.heard[questions[i].address] = TestimonyOf(*reply, cluster);
         summaries_[questions[i].address] = std::move(reply->summary);
       }
-      return Awaited(evidence_).empty();
+      // Even if this origin's own ledger will do, another may know that it has been forgotten.
+      return evidence_.heard.size() > 1 && Awaited(evidence_).empty();
     };
     peers_.Ask(questions, {timeout, note});
   }

@@ -421,9 +421,10 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   }
   if (path == kStatusPath) {
     return AtOnce(exchange, [this](std::string_view body) {
-      core_.peers().NotePinged(body);
+      std::optional<Roster> roster;
+      if (core_.peers().NotePinged(body)) roster = core_.ledger().roster();
       return EncodePingReply(repair_.status(), repair_.full(), core_.peers().clock().Read(),
-                             repair_.pulse().sync_time(), repair_.backlog());
+                             repair_.pulse().sync_time(), repair_.backlog(), std::move(roster));
     });
   }
   if (path == kStagePath) {

@@ -177,6 +177,47 @@ def test_an_origin_on_another_etcd_waits_until_all_have_moved(make_cluster, appe
     wait_for_head(cluster, head)
 
 
+@pytest.mark.parametrize("size", [3, 4])
+def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(make_tier, tmp_path, size):
+    """It starts while they are down, and so can't hear of it at its first check."""
+    cluster, ticks = make_tier(size)
+    first = ticks.append()
+    wait_for_head(cluster, first)
+    gone = cluster.origins[: size - 2]
+    members = [origin for origin in cluster.origins if origin not in gone]
+    for origin in gone:
+        origin.stop()
+    etcd = start_another_etcd(cluster, tmp_path / "etcd")
+    for origin in members:
+        origin.restart(catalog=[etcd.address])
+    cluster.run("cluster", "recover", "--without", ",".join(each.address for each in gone))
+    head = ticks.append(replace=True)
+
+    def reply_of(origin):
+        link = OriginConnection(origin, tls_context(cluster.host.config))
+        return link.post("/v1/tables/ticks/head")
+
+    for origin in members:
+        origin.stop()
+    start_all(gone)
+    wait_until(lambda: "head" in reply_of(gone[0]), "it to trust its old etcd")
+    start_all(members)
+    wait_until(lambda: all("head" not in reply_of(each) for each in gone), "it to hear of it")
+    wait_until(lambda: all(ask_head(cluster, each) == head for each in members), "the others")
+    ticks.assert_reads_whole(head)
+
+    for origin in members + gone:  # It has the word on its disk.
+        origin.stop()
+    start_all(gone)
+    assert reply_of(gone[0])["reason"] == UNAVAILABLE
+
+    start_all(members)
+    for origin in gone:
+        origin.restart(catalog=[etcd.address])
+        cluster.run("cluster", "retire", "--undo", origin.address)
+    wait_for_head(cluster, head)
+
+
 @pytest.mark.parametrize("lose_catalog", [False, True])
 def test_every_origin_can_get_a_new_address_at_once(make_cluster, append, lose_catalog):
     cluster = make_cluster(origins=3)
