@@ -37,7 +37,8 @@ std::string_view StateOf(const net::OriginStatus& origin) {
   if (origin.retiring) return "retiring";
   if (!origin.slow.empty()) return "slow";
   if (origin.missing_copies > 0) return "repairing";
-  if (origin.membership == 0) return "counting";  // It has no survey for these members.
+  // It has no whole survey since the members, or which of them are up, last changed.
+  if (!origin.surveyed && origin.survey_age_ms < 0) return "counting";
   return origin.scrub_late_s > 0 ? "scrub late" : "ok";
 }
 

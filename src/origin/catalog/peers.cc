@@ -17,7 +17,7 @@
 namespace lacuna::origin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts, neglects,
-                                                idle)
+                                                outdated, idle)
 
 namespace {
 

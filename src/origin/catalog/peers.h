@@ -51,6 +51,8 @@ struct Backlog {
   bool offers = false;    // It has staged copies that belong elsewhere.
   bool doubts = false;    // The others may count on copies of its own that it has yet to examine.
   bool neglects = false;  // Its own disk or ledger keeps it from looking after some table.
+  // Origins have come, gone or filled up since its last survey, which may be running or may hang.
+  bool outdated = false;
   std::set<std::string> idle;  // The origins whose copies its last survey did not count on.
 };
 

@@ -55,6 +55,17 @@ std::string WhatItSurvives(const net::ClusterStatus& cluster, const RepairServic
   }
   Exposure exposure = repair.exposure(down, adrift, repairing);
   exposure.catalog = cluster.catalog;
+  // Each survey takes another origin to have its share unless that one reports otherwise. So an
+  // origin whose own count is out of date may lack a copy of any file, and nobody would say so.
+  const auto is_uncounted = [&](const net::OriginStatus& origin) {
+    if (!origin.reachable || origin.membership == 0 || adrift.contains(origin.address))
+      return false;
+    const auto said = backlogs.find(origin.address);
+    const Backlog backlog = said == backlogs.end() ? repair.backlog() : said->second;
+    return backlog.outdated && !backlog.doubts;
+  };
+  const size_t uncounted = std::ranges::count_if(cluster.origins, is_uncounted);
+  exposure.in_doubt = std::max(exposure.in_doubt, uncounted);
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) continue;
     // It may have come back on an empty or an old disk.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "net/rules.h"
 #include "origin/bucket/bucket.h"
 #include "origin/catalog/versions.h"
@@ -33,6 +34,10 @@ constexpr Duration kRecountIntervalMin = std::chrono::minutes(1);
 constexpr Duration kRecountIntervalPerBlob = std::chrono::milliseconds(10);
 constexpr Duration kRecountIntervalPerTable = std::chrono::milliseconds(200);
 constexpr Duration kRecountSlice = std::chrono::milliseconds(100);
+// A look at one table counts as hung after this many times `repair_after`. The others then stand in
+// for this origin, so a large table on a slow disk must stay well below it.
+constexpr int kHangInRepairDelays = 5;
+constexpr Duration kHangMin = std::chrono::seconds(10);
 
 std::string WhySlow(Core& core) {
   if (core.peers().HasSlowDisk()) {
@@ -87,12 +92,34 @@ RepairService::Moment RepairService::Now() const {
   return now;
 }
 
+void RepairService::Visit(const std::string& table, Depth depth) {
+  look_began_ = Clock::now();
+  survey_.Visit(table, depth);
+  look_began_ = Deadline::max();
+}
+
+Result<std::set<std::string>> RepairService::AllTables() {
+  look_began_ = Clock::now();
+  Result<std::set<std::string>> tables = survey_.AllTables();
+  look_began_ = Deadline::max();
+  return tables;
+}
+
+Status RepairService::CheckProgress() const {
+  const Duration limit = std::max(kHangMin, kHangInRepairDelays * repair_after_);
+  if (look_began_.load() > Clock::now() - limit) return {};
+  return Fail(Code::kIo, Reason::kDiskError,
+              "it has been listing its files for over {}, and repairs nothing meanwhile; check its "
+              "disk, and restart it",
+              FormatDuration(limit));
+}
+
 Result<std::vector<bool>> RepairService::AreWanted(const std::string& table,
                                                    const std::vector<Digest>& files) {
   const MutexLock lock(working_);
   LACUNA_TRY(core_.catalog().Refresh());
   if (!seen_) return std::vector(files.size(), true);
-  survey_.Visit(table, Depth::kChanges);
+  Visit(table, Depth::kChanges);
   std::vector<bool> wanted;
   wanted.reserve(files.size());
   for (const Digest& id : files)
@@ -110,7 +137,7 @@ void RepairService::Tick() {
   if (to_recount_.empty() &&
       Clock::now() - recount_began_ >= std::min(recount_interval, recount_interval_max_)) {
     recount_began_ = Clock::now();
-    Result<std::set<std::string>> tables = survey_.AllTables();
+    Result<std::set<std::string>> tables = AllTables();
     if (tables) to_recount_ = *std::move(tables);
   }
   if (IsDue(Now()) && core_.catalog().Refresh()) Round();
@@ -167,7 +194,7 @@ void RepairService::Round() {
   for (const std::string& table : survey_.PastGrace()) visits.try_emplace(table);
   for (const auto& [table, depth] : visits) {
     if (stop_.stop_requested()) return;
-    survey_.Visit(table, depth);
+    Visit(table, depth);
   }
   if (has_new_damage) {
     for (const auto& [table, blobs] : core_.store().Damaged()) survey_.Review(table, blobs);
@@ -188,7 +215,7 @@ Status RepairService::PlanForNewDuties(const Circumstances& circumstances, Visit
   ForgetFailures();
   resting_until_ = After(kRestPerBlob * survey_.needed_blobs());
   chores_.SetConditions({circumstances.ailments, circumstances.crowded, circumstances.adrift});
-  LACUNA_ASSIGN(const std::set<std::string> tables, survey_.AllTables());
+  LACUNA_ASSIGN(const std::set<std::string> tables, AllTables());
   for (const std::string& table : tables) visits[table] = Depth::kDuties;
   return {};
 }
@@ -239,7 +266,7 @@ void RepairService::Recount() {
   const Deadline began = Clock::now();
   if (began < resting_until_) return;
   while (!to_recount_.empty() && Clock::now() - began < kRecountSlice) {
-    survey_.Visit(to_recount_.extract(to_recount_.begin()).value(), Depth::kRecount);
+    Visit(to_recount_.extract(to_recount_.begin()).value(), Depth::kRecount);
   }
 }
 
@@ -348,11 +375,13 @@ Backlog RepairService::backlog() const {
   const bool has_doubts = core_.bucket() != nullptr && core_.bucket()->has_doubts();
   const Moment now = Now();
   const MutexLock lock(mutex_);
+  const bool neglects = last_.neglects || !CheckProgress();
   return {.owes = last_.totals.owed > 0,
           .counted = last_.complete && last_.moment.circumstances == now.circumstances,
           .offers = last_.totals.staged_surplus > 0,
-          .doubts = has_doubts || last_.neglects || last_.moment.damage_count != now.damage_count,
-          .neglects = last_.neglects,
+          .doubts = has_doubts || neglects || last_.moment.damage_count != now.damage_count,
+          .neglects = neglects,
+          .outdated = last_.moment.circumstances != now.circumstances,
           .idle = last_.Idle()};
 }
 
@@ -427,6 +456,7 @@ net::OriginStatus RepairService::status() const {
   const size_t wanted = core_.peers().placement()->copies();
   Status trouble = pulse_.health();
   if (trouble) trouble = catalog;
+  if (trouble) trouble = CheckProgress();
   if (trouble) trouble = core_.ledger().current();
   if (trouble && full) trouble = CatalogFull();
   if (trouble && !conflicts.empty()) {

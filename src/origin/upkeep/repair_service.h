@@ -92,6 +92,11 @@ class RepairService {
   using Visits = std::map<std::string, DiskSurvey::Depth>;  // By table.
 
   Moment Now() const;
+  // As DiskSurvey's, but timed for CheckProgress().
+  void Visit(const std::string& table, DiskSurvey::Depth depth);
+  Result<std::set<std::string>> AllTables();
+  // Fails while one of those two has been running for so long that it counts as hung.
+  Status CheckProgress() const;
   std::vector<net::CatalogMemberStatus> CatalogMembers() const;
   bool IsDue(const Moment& now);
   bool HasWorkLeft() const;
@@ -121,6 +126,7 @@ class RepairService {
   const std::stop_token stop_;
   Throttle throttle_;
   Pulse pulse_;
+  std::atomic<Deadline> look_began_ = Deadline::max();  // Of a running Visit() or AllTables().
 
   // Only Tick() and AreWanted() use these, under this lock.
   Mutex working_;
