@@ -53,6 +53,9 @@ Error Exhausted(const std::vector<Error>& failures, size_t answered) {
       return failure;
     }
   }
+  // There is no use in waiting for origins then.
+  const auto is_other_tier = [](const Error& each) { return each.reason == Reason::kOtherTier; };
+  if (std::ranges::all_of(failures, is_other_tier)) return failures.front();
   if (std::ranges::all_of(failures, IsAboutItsDisk)) {
     return Fail(Code::kUnavailable, Reason::kOriginsUnreachable,
                 "no origin is fit to serve ({}); see `lacuna cluster status`",

@@ -18,6 +18,7 @@
 #include "origin/fleet/gossip.h"
 #include "origin/fleet/metric_family.h"
 #include "origin/live_merge_service.h"
+#include "origin/server/own_tier.h"
 #include "origin/server/router.h"
 #include "origin/store/spare_room.h"
 
@@ -253,6 +254,7 @@ class RunningOrigin final : public Origin {
     if (!options.lone()) Repeat(kAlarmInterval, [this] { PingIfAlarmed(); });
     if (!options.lone())
       Repeat(kTickInterval, [this, labels = options.labels] { Register(labels); });
+    Repeat(kChoreInterval, [this] { std::ignore = NameTierIfInUse(*core_); });
     Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
       gossip.Round();
       core_->fleet().Forget();

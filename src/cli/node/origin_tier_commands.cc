@@ -23,6 +23,7 @@ struct TierArguments {
   std::string address;
   std::vector<std::string> without;
   std::string token;
+  std::string of_tier;
   bool json = false;
   bool undo = false;
 };
@@ -202,10 +203,10 @@ Status RunResolve(net::Tier& tier, const TierArguments& arguments) {
   return {};
 }
 
-Status RunAcceptHistory(net::Tier& tier, const TierArguments& /*arguments*/) {
+Status RunAcceptHistory(net::Tier& tier, const TierArguments& arguments) {
   LACUNA_ASSIGN(const net::HeadsReply seen, tier.Heads({}, {After(kTimeout)}));
-  LACUNA_TRY(
-      Change(tier, origin::kAcceptPath, net::ToJson(origin::AcceptRequest{seen.accepted_ms})));
+  LACUNA_TRY(Change(tier, origin::kAcceptPath,
+                    net::ToJson(origin::AcceptRequest{seen.accepted_ms, arguments.of_tier})));
   std::cerr << "At its next query of each table, every host gives up the versions that it has seen "
                "and the origins lack.\n";
   return {};
@@ -262,7 +263,11 @@ void AddTierCommands(CLI::App& app) {
       ->delimiter(',');
   add("accept-history",
       "After a restore or a resolve, let every host go back to the origins' heads",
-      "lacuna cluster accept-history", RunAcceptHistory);
+      "lacuna cluster accept-history\nlacuna cluster accept-history --of-tier 9f2c41d07be3a658",
+      RunAcceptHistory)
+      .add_option("--of-tier", arguments->of_tier,
+                  "Also let the clients of that tier, which refuse this one, take it for theirs")
+      ->type_name("ID");
   add("resolve", "Choose between a table's conflicting histories, and let it go on",
       "lacuna cluster resolve ticks@42-9f2c...", RunResolve)
       .add_option("TOKEN", arguments->token, "The history to keep, as `cluster status` lists it")

@@ -38,6 +38,7 @@ class HostsPages final : public format::PageSource {
 
 void ListingSource::AddSettings(CLI::App& command) {
   AddConnectionSettings(command, connection_);
+  AddStateDirSetting(command, state_dir_);
   link_.AddSettings(command);
 }
 
@@ -51,7 +52,8 @@ Result<Json> ListingSource::Ask(const FromHost& from_host,
                                          reply.error().reason == Reason::kNoSuchCall);
     if (!no_host || !own.ok()) return reply;
   }
-  LACUNA_ASSIGN(const net::TierOptions options, LoadTierOptions(connection_));
+  LACUNA_ASSIGN(net::TierOptions options, LoadTierOptions(connection_));
+  LACUNA_TRY(UseStateDir(connection_, state_dir_, options));
   net::Tier tier(options);
   const std::jthread revocations = net::WatchRevocations(tier);
   return from_origins(tier);

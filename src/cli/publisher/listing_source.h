@@ -35,6 +35,7 @@ class ListingSource {
   Result<Json> PruneHostsFiles(const std::string& table, const FileSelection& selection) const;
 
   ConnectionSettings connection_;
+  Path state_dir_;
   HostLink link_;
 };
 

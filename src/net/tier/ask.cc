@@ -23,7 +23,9 @@ constexpr Duration kWaveGapMax = 700ms;
 constexpr Duration kTailPatience = 1s;
 constexpr Duration kTailEndBeforeDeadline = 100ms;
 
-Outcome Accept(const Question& question, const Address& from, const Response& response) {
+Outcome Accept(Origins& origins, const Question& question, const Address& from,
+               const Response& response) {
+  origins.meant_tier().NoteServed(response.headers);
   const Status accepted = question.accept(from, response.body);
   if (accepted.ok()) return {};
   return {Kind::kFailed, WithContext(from.ToString(), accepted.error())};
@@ -106,7 +108,8 @@ class Inquiry {
           end != std::string_view::npos && !tail_) {
         marked = true;
         tail_ = {&runner,
-                 {.body = response.body + std::string(piece.substr(0, end))},
+                 {.headers = response.headers,
+                  .body = response.body + std::string(piece.substr(0, end))},
                  std::min(timer_.Now() + kTailPatience, deadline_ - kTailEndBeforeDeadline)};
         race_.HedgeNow();
         race_.Wake();
@@ -118,7 +121,7 @@ class Inquiry {
 
   Duration CutTail() {
     const Tail tail = std::exchange(tail_, std::nullopt).value_or(Tail());
-    Record(*tail.runner, Accept(question_, tail.runner->address, tail.before));
+    Record(*tail.runner, Accept(origins_, question_, tail.runner->address, tail.before));
     return hedge_delay_;
   }
 
@@ -141,7 +144,8 @@ class Inquiry {
     Outcome outcome = co_await origins_.meant_tier().Send(question_.request, send, options);
     if (tail_ && tail_->runner == &runner) tail_.reset();
     if (!race_.over()) {
-      if (outcome.kind == Kind::kDone) outcome = Accept(question_, runner.address, response);
+      if (outcome.kind == Kind::kDone)
+        outcome = Accept(origins_, question_, runner.address, response);
       Record(runner, std::move(outcome));
     }
     runner.started.reset();
@@ -272,7 +276,7 @@ Task<Status> AskInTurn(Origins& origins, std::vector<Address> order, Question qu
       };
       const CallOptions options{.deadline = limit.deadline, .stop = limit.stop};
       Outcome outcome = co_await origins.meant_tier().Send(question.request, send, options);
-      if (outcome.kind == Kind::kDone) outcome = Accept(question, origin, response);
+      if (outcome.kind == Kind::kDone) outcome = Accept(origins, question, origin, response);
       if (outcome.kind == Kind::kDone) co_return Status();
       if (!doubt_end && LeavesDoubt(outcome)) doubt_end = After(origins.options().doubt_patience);
       if (outcome.kind == Kind::kFinal) {

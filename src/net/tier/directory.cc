@@ -74,7 +74,6 @@ Task<Result<Membership>> Directory::Fetch(Limit limit) {
 Status Directory::Adopt(const Address& from, Membership membership) {
   if (membership.lone) membership.members = {{.address = from.ToString()}};
   if (membership.members.empty()) return BadReply("lists no origins");
-  origins_.meant_tier().NoteMembers(membership);
   Roster roster{membership.revision, Placement(std::move(membership.members)), {}};
   const std::string& site = origins_.options().site;
   for (const Member& member : roster.placement.members()) {

@@ -1,10 +1,12 @@
 #include "net/tier/meant_tier.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <set>
 #include <vector>
 
-#include "net/seeds_wire.h"
+#include "net/tier/known_tiers.h"
 #include "net/tier/origins.h"
 #include "net/transport/dial.h"
 #include "net/transport/socket.h"
@@ -23,7 +25,6 @@ struct Account {
   std::vector<std::string> members;
   std::set<std::string> known;
 
-  bool is_nameless() const { return self.starts_with(kLedgerPrefix); }
   bool Lists(const Address& address) const { return known.contains(address.ToString()); }
   bool Knows(const Account& other) const { return known.contains(other.self); }
 };
@@ -119,69 +120,86 @@ const std::vector<Address>& Configured(const TierOptions& options) {
 }  // namespace
 
 MeantTier::MeantTier(Origins& origins)
-    : origins_(origins),
-      seeds_(Configured(origins.options())),
-      listed_(Listed(seeds_)),
-      addresses_(origins.options().seeds.size() < 2 ? "" : listed_) {}
-
-std::string MeantTier::addresses() const {
-  const MutexLock lock(mutex_);
-  return addresses_;
+    : origins_(origins), seeds_(Configured(origins.options())), listed_(Listed(seeds_)) {
+  const std::string& file = origins.options().known_tiers;
+  const KnownTiers known = file.empty() ? KnownTiers() : ReadKnownTiers(file);
+  std::set<std::string> ids;
+  bool knows_all = true;
+  for (const Address& seed : seeds_) {
+    const auto found = known.find(seed.ToString());
+    knows_all = knows_all && found != known.end();
+    if (found == known.end()) continue;
+    ids.insert(found->second.id);
+    name_ = found->second;
+  }
+  if (ids.size() != 1) name_.reset();
+  if (origins.options().seeds.size() > 1 && !(name_ && knows_all)) addresses_ = listed_;
 }
 
-void MeantTier::NoteMembers(const Membership& membership) {
+std::string MeantTier::names() const {
   const MutexLock lock(mutex_);
-  members_.clear();
-  for (const Member& member : membership.members) members_.insert(member.address);
-  // From now on it may ask them, and one of their addresses may go to another tier.
-  if (addresses_.empty() && members_.size() > 1) {
-    addresses_ = JoinAddresses({members_.begin(), members_.end()});
+  if (!name_) return addresses_;
+  return name_->ToString() + (addresses_.empty() ? "" : "," + addresses_);
+}
+
+void MeantTier::NoteServed(const Headers& reply) {
+  const std::optional<TierName> told = TierName::Parse(reply.Find(kTierHeader).value_or(""));
+  {
+    const MutexLock lock(mutex_);
+    if (!told || (name_ && name_->id != told->id) || (is_noted_ && name_ == told)) return;
+    name_ = told;
+    addresses_.clear();
+    is_noted_ = true;
   }
+  const std::string& file = origins_.options().known_tiers;
+  if (file.empty()) return;
+  if (const Status noted = AddKnownTier(file, SplitAddresses(listed_), *told); !noted) {
+    spdlog::warn("can't remember which tier the origins are in: {}", noted.error().message);
+  }
+}
+
+Error MeantTier::WithWayOn(const Error& refusal) const {
+  const std::string& file = origins_.options().known_tiers;
+  const MutexLock lock(mutex_);
+  return Fail(Code::kUnavailable, Reason::kOtherTier,
+              "{}; correct `origins`. If this tier replaces that one for good, run `lacuna cluster "
+              "accept-history --of-tier {}`. To use it from this machine alone, {}start again",
+              refusal.message, name_ ? name_->id : "ID",
+              file.empty() ? "" : std::format("delete {} and ", file));
 }
 
 Task<Outcome> MeantTier::Send(Request request, Sender send, CallOptions options) {
   request.headers.Add(std::string(kSeedsHeader), listed_);
-  if (addresses().empty()) co_return co_await send(std::move(request));
   bool repeated = false;
   for (bool first = true;; first = false) {
-    const std::string sent = addresses();
+    const std::string sent = names();
     Request named = request;
-    named.headers.Add(std::string(kTierHeader), sent);
+    if (!sent.empty()) named.headers.Add(std::string(kTierHeader), sent);
     Outcome outcome = co_await send(std::move(named));
     repeated = repeated || outcome.repeated;
     outcome.repeated = repeated;
-    if (outcome.kind == Outcome::Kind::kDone) {
-      const MutexLock lock(mutex_);
-      served_ = true;
-    }
+    if (outcome.error.reason == Reason::kOtherTier) outcome.error = WithWayOn(outcome.error);
     if (!first || outcome.error.reason != Reason::kClusterDiffers) co_return outcome;
-    if (addresses() == sent) {
+    if (names() == sent) {
       if (const Status chosen = co_await Choose(options); !chosen) outcome.error = chosen.error();
     }
-    if (addresses() == sent) co_return outcome;
+    if (names() == sent) co_return outcome;
   }
 }
 
 Task<Status> MeantTier::Choose(CallOptions options) {
   {
     const MutexLock lock(mutex_);
-    if (Clock::now() < next_choice_) co_return Status();
+    if (addresses_.empty() || Clock::now() < next_choice_) co_return Status();
   }
   Request request = RequestFor(Call::kMembership);
   request.headers.Add(std::string(kSeedsHeader), listed_);
   request.headers.Add(std::string(kKnownHeader), "?");
-  std::vector<Address> asked = seeds_;
-  std::vector<Account> accounts = co_await Canvass(origins_, asked, request, options);
-  if (accounts.empty()) {
-    // A host also remembers origins. They have no say while one that its config lists answers.
-    asked = origins_.options().seeds;
-    std::erase_if(asked, [&](const Address& seed) { return std::ranges::count(seeds_, seed) > 0; });
-    if (!asked.empty()) accounts = co_await Canvass(origins_, asked, request, options);
-  }
+  const std::vector<Account> accounts = co_await Canvass(origins_, seeds_, request, options);
   if (accounts.empty() || options.stop.stop_requested() || Clock::now() >= options.deadline) {
     co_return Status();
   }
-  const auto votes = [&](const Account& account) { return Votes(account, asked, accounts); };
+  const auto votes = [&](const Account& account) { return Votes(account, seeds_, accounts); };
   const Account& best = *std::ranges::max_element(accounts, {}, votes);
   for (const Account& other : accounts) {
     if (votes(other) < votes(best) || best.Knows(other) || other.Knows(best)) continue;
@@ -189,25 +207,9 @@ Task<Status> MeantTier::Choose(CallOptions options) {
                    "{} and {} are in different tiers; list only one tier's addresses in `origins`",
                    best.seed.ToString(), other.seed.ToString());
   }
+  LACUNA_CO_TRY(CheckKnowsTheSilent(best, seeds_, accounts));
   const MutexLock lock(mutex_);
-  const bool is_made_anew = members_ == std::set(best.members.begin(), best.members.end()) ||
-                            (best.is_nameless() && nameless_seeds_.contains(best.seed));
-  // The silent seeds may be the tier that has served this client so far.
-  if (served_ && !is_made_anew && (asked != seeds_ || votes(best) < seeds_.size())) {
-    co_return Fail(Code::kUnavailable, Reason::kClusterDiffers,
-                   "{} is not in the tier that this process has used so far; correct `origins` if "
-                   "need be, and start it again",
-                   best.seed.ToString());
-  }
-  if (!is_made_anew) LACUNA_CO_TRY(CheckKnowsTheSilent(best, asked, accounts));
-  // One remembered origin has nobody but those in the config to speak for it.
-  if (!is_made_anew && asked.size() == 1)
-    LACUNA_CO_TRY(CheckKnowsTheSilent(best, seeds_, accounts));
-  addresses_ = JoinAddresses(best.members);
-  nameless_seeds_.clear();
-  for (const Account& account : accounts) {
-    if (best.is_nameless() && account.self == best.self) nameless_seeds_.insert(account.seed);
-  }
+  if (!addresses_.empty()) addresses_ = JoinAddresses(best.members);
   next_choice_ = After(kChoicePause);
   co_return Status();
 }

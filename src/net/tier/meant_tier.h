@@ -2,13 +2,14 @@
 #pragma once
 
 #include <functional>
-#include <set>
+#include <optional>
 #include <string>
 
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "net/http/http.h"
 #include "net/outcome.h"
+#include "net/seeds_wire.h"
 #include "net/tier.h"
 #include "net/transport/task.h"
 
@@ -16,10 +17,13 @@ namespace lacuna::net {
 
 class Origins;
 
-// An origin serves only a client whose addresses it knows. Those are at first the config's. If they
-// are refused, as they are when the tier spells them otherwise, the client asks all of its seeds
-// who they are, and goes on with the members of the tier that knows most of them, and all that are
-// silent. Thread-safe.
+// A client remembers the id of the tier that has served it, in TierOptions::known_tiers, and names
+// it in each request. An origin of any other tier refuses that with kOtherTier.
+//
+// Addresses decide only the first time that a list of seeds is used. An origin then serves the
+// client if it knows them all. If they are refused, as they are when the tier spells them
+// otherwise, the client asks all of its seeds who they are, and goes on with the tier that knows
+// most of them, and all that are silent. journal/tier-ids.md gives the reasons. Thread-safe.
 class MeantTier {
  public:
   using Sender = std::function<Task<Outcome>(Request)>;
@@ -28,23 +32,24 @@ class MeantTier {
 
   // Sends a request that any origin may answer, and once more if the addresses have changed.
   Task<Outcome> Send(Request request, Sender send, CallOptions options);
-  // The members of the tier that serves this client. It may be made anew on those very addresses.
-  void NoteMembers(const Membership& membership);
+  // Takes in the headers of a success that Send() has had. It writes the file if they have news.
+  void NoteServed(const Headers& reply);
 
  private:
   Task<Status> Choose(CallOptions options);
-  std::string addresses() const;
+  // The value of kTierHeader.
+  std::string names() const;
+  Error WithWayOn(const Error& refusal) const;
 
   Origins& origins_;
   const std::vector<Address> seeds_;
   const std::string listed_;
 
   mutable Mutex mutex_;
-  std::string addresses_ LACUNA_GUARDED_BY(mutex_);  // Empty while it knows of only one origin.
-  bool served_ LACUNA_GUARDED_BY(mutex_) = false;    // Some origin has known them.
-  std::set<std::string> members_ LACUNA_GUARDED_BY(mutex_);
-  // Where it chose a lone origin that goes by its ledger, which a new disk changes.
-  std::set<Address> nameless_seeds_ LACUNA_GUARDED_BY(mutex_);
+  std::optional<TierName> name_ LACUNA_GUARDED_BY(mutex_);  // Once it is set, its id never changes.
+  // Empty if there is only one origin to ask, and once `name_` is known to go with all the seeds.
+  std::string addresses_ LACUNA_GUARDED_BY(mutex_);
+  bool is_noted_ LACUNA_GUARDED_BY(mutex_) = false;  // The file has been told of `name_`.
   Deadline next_choice_ LACUNA_GUARDED_BY(mutex_);
 };
 

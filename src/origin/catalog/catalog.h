@@ -90,6 +90,9 @@ class Catalog {
 
   // Forgetting needs no check against the ledgers, since it is how to get past that check.
   Status SetStanding(const StandingRequest& request);
+  // Adds to Roster::ids. With `only_as_first`, it changes nothing if the tier has any. The change
+  // is confirmed with the next one. Fails while the tier's rules allow no ids.
+  Status AddTierId(const std::string& id, bool only_as_first);
 
   Packer& packer() { return packer_; }
 

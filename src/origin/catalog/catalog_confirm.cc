@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "net/rules.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/recovery.h"
@@ -269,6 +270,24 @@ Status Catalog::SetStanding(const StandingRequest& request) {
     LACUNA_ASSIGN(const bool swapped,
                   Swap(position->session, Change().Set(catalog.summary.roster, to)));
     if (swapped) return {};
+  }
+  return Unavailable("the list of origins keeps changing; try again");
+}
+
+// Ids decide no quorum, so this need not wait for the last change of the roster to be confirmed.
+Status Catalog::AddTierId(const std::string& id, bool only_as_first) {
+  for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
+    LACUNA_ASSIGN(const StoreSession session, Begin());
+    const Roster from = ledger_.roster();
+    if (from.ids.contains(id) || (only_as_first && !from.ids.empty())) return {};
+    if (!peers_.lone() && from.rules < net::kRulesWithIds) {
+      return Fail(Code::kConflict, Reason::kProgramTooOld,
+                  "a tier has no id until every origin is up and upgraded; see `lacuna cluster "
+                  "status`");
+    }
+    Roster to = from;
+    to.ids.insert(id);
+    LACUNA_TRY(Swap(session, Change().Set(from, to)));
   }
   return Unavailable("the list of origins keeps changing; try again");
 }

@@ -71,6 +71,7 @@ void from_json(const nlohmann::json& in, Retention& retention) {
 void to_json(nlohmann::json& out, const Roster& roster) {
   out = {{roster.rules > 0 ? "origins" : "seats", roster.seats}};
   if (roster.rules > 0) out["rules"] = roster.rules;
+  if (!roster.ids.empty()) out["ids"] = roster.ids;
 }
 
 void from_json(const nlohmann::json& in, Roster& roster) {
@@ -79,6 +80,7 @@ void from_json(const nlohmann::json& in, Roster& roster) {
     throw std::invalid_argument("the tier follows the rules of a later release; upgrade to it");
   }
   in.at(roster.rules > 0 ? "origins" : "seats").get_to(roster.seats);
+  roster.ids = in.value("ids", std::set<std::string>());
 }
 
 std::string EncodeWithPages(const HoldRequest& request) {

@@ -134,6 +134,7 @@ struct StandingRequest {
 struct AcceptRequest {
   // As the command saw it. If it has risen since, the request changes nothing.
   std::optional<int64_t> accepted_ms;
+  std::string of_tier;  // If not empty, the id of a tier that this one replaces.
 };
 
 // The end of a history as an operator names it: a token, or TABLE@0 if it has no version.
@@ -180,7 +181,7 @@ LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, 
 LACUNA_GROWN_JSON(HoldReply, (instance, present), untold, bad)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
 LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision, seen)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms, of_tier)
 
 template <typename Message>
 Result<Message> ParseReply(const Result<std::string>& reply) {

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "net/http/client.h"
 #include "net/rules.h"
+#include "net/seeds_wire.h"
 #include "net/transport/race.h"
 #include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
@@ -144,6 +145,15 @@ void Peers::SetRoster(const Roster& roster) {
   forgotten_ = roster.With(Standing::kForgotten);
   placement_ = std::move(placement);
   wellness_.SetMembers(placement_->members());
+  identity_.ids.insert(roster.ids.begin(), roster.ids.end());
+  const std::set<std::string> members = MembersLocked();
+  identity_.place =
+      std::format("{:016x}", FastHash(net::JoinAddresses({members.begin(), members.end()})));
+}
+
+TierIdentity Peers::identity() const {
+  const MutexLock lock(mutex_);
+  return identity_;
 }
 
 std::shared_ptr<const net::Placement> Peers::placement() const {

@@ -71,6 +71,12 @@ struct Unwell {
   std::set<std::string> slow;
 };
 
+// What a net::TierName is checked against.
+struct TierIdentity {
+  std::set<std::string> ids;  // See Roster::ids.
+  std::string place;          // See net::TierName.
+};
+
 // Thread-safe. Calls block, and a reply that is not a success becomes its Error.
 class Peers {
  public:
@@ -118,6 +124,7 @@ class Peers {
   std::shared_ptr<const net::Placement> placement() const;
   // For Record::tier. Take it before any copy is counted.
   TierShape shape() const;
+  TierIdentity identity() const;
   net::Membership membership() const;
   uint64_t membership_revision() const;
 
@@ -259,6 +266,7 @@ class Peers {
   mutable Mutex mutex_;
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   TierShape shape_ LACUNA_GUARDED_BY(mutex_);
+  TierIdentity identity_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;

@@ -1,5 +1,6 @@
 #include "origin/catalog/records.h"
 
+#include <algorithm>
 #include <functional>
 #include <ranges>
 #include <tuple>
@@ -100,6 +101,7 @@ bool TableState::HasRival(const Tip& end) const {
 
 void Roster::Merge(const Roster& other) {
   rules = std::max(rules, other.rules);
+  ids.insert(other.ids.begin(), other.ids.end());
   for (const auto& [address, seat] : other.seats) {
     Seat& ours = seats.try_emplace(address, seat).first->second;
     if (IsLater(seat, ours)) ours = seat;
@@ -107,7 +109,8 @@ void Roster::Merge(const Roster& other) {
 }
 
 bool Roster::Covers(const Roster& other) const {
-  return rules >= other.rules && std::ranges::all_of(other.seats, [&](const auto& theirs) {
+  return rules >= other.rules && std::ranges::includes(ids, other.ids) &&
+         std::ranges::all_of(other.seats, [&](const auto& theirs) {
            const auto ours = seats.find(theirs.first);
            return ours != seats.end() && !IsLater(theirs.second, ours->second);
          });

@@ -201,8 +201,11 @@ struct Seat {
 struct Roster {
   std::map<std::string, Seat> seats;
   uint64_t rules = 0;  // That the tier follows. See net/rules.h. It never falls.
+  // By which clients know the tier (net::TierName). It gets one with its first table, and keeps
+  // those of each tier that it has replaced or taken in. A lone origin's roster has only these.
+  std::set<std::string> ids;
 
-  // Takes the later seat of each address, and the later rules.
+  // Takes the later seat of each address, the later rules, and all ids.
   void Merge(const Roster& other);
   // Whether a Merge() would change nothing.
   bool Covers(const Roster& other) const;

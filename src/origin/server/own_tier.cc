@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
+#include "net/rules.h"
 #include "net/seeds_wire.h"
 #include "origin/catalog/messages.h"
 
@@ -37,17 +39,95 @@ Error OtherTier(const std::string& stranger) {
               stranger);
 }
 
+// What a client sends in net::kTierHeader.
+struct Meant {
+  std::optional<net::TierName> name;
+  std::vector<std::string> addresses;
+};
+
+Meant MeantBy(const net::Headers& headers) {
+  Meant meant;
+  for (std::string& item : net::SplitAddresses(headers.Find(net::kTierHeader).value_or(""))) {
+    if (auto name = net::TierName::Parse(item)) {
+      meant.name = std::move(name);
+    } else {
+      meant.addresses.push_back(std::move(item));
+    }
+  }
+  return meant;
+}
+
+bool HasTables(const Ledger& ledger) {
+  return std::ranges::any_of(ledger.All(), [](const History& history) {
+    return history.state().head > 0 || history.lack() != nullptr;
+  });
+}
+
+// Nothing tells such a tier from the client's own after the loss of all its disks, and it has no
+// rows that could pass for that one's.
+bool IsMadeAnew(Core& core, const net::TierName& name) {
+  const TierIdentity own = core.peers().identity();
+  return own.ids.empty() && own.place == name.place && !HasTables(core.ledger());
+}
+
 }  // namespace
 
 Status CheckMeansThisTier(Core& core, const net::Headers& headers) {
+  const Meant meant = MeantBy(headers);
+  const bool knows_id = meant.name && core.peers().identity().ids.contains(meant.name->id);
   const auto seeds = net::SplitAddresses(headers.Find(net::kSeedsHeader).value_or(""));
-  if (std::ranges::count(seeds, core.peers().self()) > 0) {
-    const std::vector<std::string> strangers = Strangers(core, seeds);
-    if (2 * strangers.size() > seeds.size()) return OtherTier(strangers.front());
+  if (const auto strangers = Strangers(core, meant.addresses); !strangers.empty()) {
+    return OtherTier(strangers.front());
   }
-  const std::vector<std::string> strangers =
-      Strangers(core, net::SplitAddresses(headers.Find(net::kTierHeader).value_or("")));
-  return strangers.empty() ? Status() : OtherTier(strangers.front());
+  if (knows_id) return {};
+  if (meant.name && !IsMadeAnew(core, *meant.name)) {
+    return Fail(Code::kUnavailable, Reason::kOtherTier,
+                "it is not in the tier that this machine has used at that address");
+  }
+  if (std::ranges::count(seeds, core.peers().self()) == 0) return {};
+  const std::vector<std::string> strangers = Strangers(core, seeds);
+  return 2 * strangers.size() > seeds.size() ? OtherTier(strangers.front()) : Status();
+}
+
+bool NamesUnknownTier(Core& core, const net::Headers& headers) {
+  const std::optional<net::TierName> name = MeantBy(headers).name;
+  return name && !core.peers().identity().ids.contains(name->id);
+}
+
+bool AwaitsId(Core& core) {
+  const Peers& peers = core.peers();
+  return peers.identity().ids.empty() && peers.membership().rules >= net::kRulesWithIds;
+}
+
+Status NameTier(Core& core, const net::Headers& request) {
+  const std::optional<net::TierName> name = MeantBy(request).name;
+  const std::string id = name ? name->id : HexEncode(RandomBytes(net::kTierIdDigits / 2));
+  LACUNA_TRY(core.catalog().AddTierId(id, /*only_as_first=*/true));
+  return CheckMeansThisTier(core, request);
+}
+
+Status NameTierIfInUse(Core& core) {
+  const bool is_due = AwaitsId(core) && core.catalog().health() && HasTables(core.ledger());
+  return is_due ? NameTier(core, {}) : Status();
+}
+
+Status ReplaceTier(Core& core, const std::string& id) {
+  if (!net::IsTierId(id)) {
+    return Fail(Code::kInvalid, Reason::kBadSetting,
+                "'{:.100}' is not a tier's id; give the {} hex digits that the refusal printed", id,
+                net::kTierIdDigits);
+  }
+  return core.catalog().AddTierId(id, /*only_as_first=*/false);
+}
+
+net::Headers WithTierName(Core& core, const net::Headers& request, net::Headers reply) {
+  const TierIdentity own = core.peers().identity();
+  if (own.ids.empty() || !request.Find(net::kSeedsHeader)) return reply;
+  const std::optional<net::TierName> meant = MeantBy(request).name;
+  const bool knows_it = meant && own.ids.contains(meant->id);
+  const net::TierName name{knows_it ? meant->id : *own.ids.begin(), own.place};
+  reply.Add(std::string(net::kTierHeader), name.ToString());
+  return reply;
 }
 
 std::string KnownAddresses(Core& core) {

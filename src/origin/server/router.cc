@@ -87,6 +87,14 @@ Status CheckGrant(const net::Identity& client, const net::Route& route) {
   return CheckMayRead(client, route.table);
 }
 
+bool MayMakeTable(const net::RequestHead& request, const net::Identity& client) {
+  if (client.role == net::Role::kHost) return false;
+  if (request.Path() == net::kRestorePath) return true;
+  const Result<net::Route> route = net::ParseRoute(request.method, request.Path());
+  return route && (route->call == Call::kCommit || route->call == Call::kJointCommit) &&
+         CheckGrant(client, *route);
+}
+
 // Holds a turn from a successful Wait() until it is destroyed.
 class Turn {
  public:
@@ -156,6 +164,24 @@ Status Router::CheckFitToServe(const net::AsyncExchange& exchange) const {
   return health || IsCommandsRead(exchange.request(), role) ? Status() : health;
 }
 
+Task<Status> Router::CheckTier(net::AsyncExchange& exchange) {
+  const net::RequestHead& request = exchange.request();
+  if (NamesUnknownTier(core_, request.headers)) LACUNA_CO_TRY(co_await Refresh());
+  LACUNA_CO_TRY(CheckMeansThisTier(core_, request.headers));
+  if (!AwaitsId(core_) || !MayMakeTable(request, *exchange.peer())) {
+    co_return Status();
+  }
+  Turn turn;
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, commits_));
+  co_return co_await Blocking(exchange, [&] { return NameTier(core_, request.headers); });
+}
+
+Task<Status> Router::SendNamed(net::AsyncExchange& exchange, Result<std::string> body,
+                               net::Headers headers) {
+  return Send(exchange, std::move(body),
+              WithTierName(core_, exchange.request().headers, std::move(headers)));
+}
+
 Task<Status> Router::Membership(net::AsyncExchange& exchange) {
   LACUNA_CO_TRY((co_await exchange.ReadBody(kQuestionBytesMax)).status());
   net::Headers headers;
@@ -165,8 +191,8 @@ Task<Status> Router::Membership(net::AsyncExchange& exchange) {
     headers.Add(std::string(net::kKnownHeader), KnownAddresses(core_));
   }
   const net::Silence silence{core_.peers().unwell().down};
-  co_return co_await Send(exchange, net::Encode(core_.peers().membership(), silence),
-                          WithWord(core_, std::move(headers)));
+  co_return co_await SendNamed(exchange, net::Encode(core_.peers().membership(), silence),
+                               WithWord(core_, std::move(headers)));
 }
 
 Task<> Router::Serve(net::AsyncExchange& exchange) {
@@ -177,7 +203,7 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
                                    exchange.request().headers.Find(net::kRequestNameHeader));
   Status served = CheckFitToServe(exchange);
   if (served) served = CheckClientRelease(exchange.request());
-  if (served) served = CheckMeansThisTier(core_, exchange.request().headers);
+  if (served) served = co_await CheckTier(exchange);
   if (served) served = CheckMeansThisSeat(core_, exchange.request().headers);
   if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
@@ -223,7 +249,8 @@ std::optional<uint32_t> Router::CountIn(const net::AsyncExchange& exchange) {
 Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
   LACUNA_CO_TRY(co_await Refresh());
-  co_return co_await Send(exchange, answer(body), WithWord(core_, CrowdHeader(CountIn(exchange))));
+  co_return co_await SendNamed(exchange, answer(body),
+                               WithWord(core_, CrowdHeader(CountIn(exchange))));
 }
 
 Task<Status> Router::Heads(net::AsyncExchange& exchange) {
@@ -254,8 +281,8 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   const bool far = exchange.request().headers.Find(net::kFarHeader).has_value();
   const uint64_t bytes_max = net::PreviewBytesMax(crowd.value_or(0), far);
   const std::string preview = co_await previews_.For(request, reply, bytes_max);
-  co_return co_await Send(exchange, net::Encode(reply) + preview,
-                          WithWord(core_, CrowdHeader(crowd)));
+  co_return co_await SendNamed(exchange, net::Encode(reply) + preview,
+                               WithWord(core_, CrowdHeader(crowd)));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
@@ -264,7 +291,7 @@ Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answ
   LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(bytes_max));
   Result<std::string> reply = co_await Blocking(exchange, [&] { return answer(body); });
-  co_return co_await Send(exchange, std::move(reply));
+  co_return co_await SendNamed(exchange, std::move(reply));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
@@ -533,6 +560,7 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kAcceptPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::FromJson<AcceptRequest>(body));
+      if (!request.of_tier.empty()) LACUNA_TRY(ReplaceTier(core_, request.of_tier));
       LACUNA_TRY(core_.retention().AcceptHistory(request.accepted_ms));
       return "";
     });

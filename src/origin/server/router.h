@@ -56,8 +56,8 @@ class Router {
   // The ways to serve. AtOnce() and WhenFresh() run `answer` on the I/O thread.
   static net::Task<Status> AtOnce(net::AsyncExchange& exchange, Answer answer);
   net::Task<Status> WhenFresh(net::AsyncExchange& exchange, Answer answer);
-  static net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
-                                  uint64_t bytes_max = kControlBytesMax);
+  net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
+                           uint64_t bytes_max = kControlBytesMax);
   net::Task<Status> InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
                            net::Route route);
 
@@ -69,6 +69,11 @@ class Router {
   TurnQueue& ReadTurnsFor(const net::AsyncExchange& exchange);
   net::Task<Status> Introduce(net::AsyncExchange& exchange, std::string table);
   Status CheckFitToServe(const net::AsyncExchange& exchange) const;
+  // Checks that the client means this tier, and names the tier before its first table.
+  net::Task<Status> CheckTier(net::AsyncExchange& exchange);
+  // Sends a reply from which the client learns the tier's name.
+  net::Task<Status> SendNamed(net::AsyncExchange& exchange, Result<std::string> body,
+                              net::Headers headers = {});
   net::Task<Status> Membership(net::AsyncExchange& exchange);
   net::Task<Status> Heads(net::AsyncExchange& exchange);
   net::Task<Status> Refresh();

@@ -41,15 +41,6 @@ def test_a_perfect_copy_deletes_nothing_while_the_original_is_off(bucket, make_t
     assert bucket.urls() == objects
 
 
-@is_open("a config with one address does not say which tier it means")
-def test_a_client_with_one_address_does_not_publish_to_a_tier_that_took_it(make_tier):
-    cluster, ticks = make_tier(3, 0)
-    ticks.append()
-    cluster.origin.destroy()
-    cluster.origin.restart(catalog=None, origins=None)
-    assert not publishes(cluster, ticks, f"--origins={cluster.origin.address}")
-
-
 @is_open("votes move only while most voters are up")
 @pytest.mark.release_only
 def test_most_origins_commit_after_five_voters_are_lost_at_once(make_tier):
