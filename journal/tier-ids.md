@@ -24,6 +24,9 @@ We first drew the id when a tier began. But an origin that was started alone by 
 joins, which looks like a change that the catalog has lost, and makes the tier wait for every member. And a host would be tied to an empty tier
 that is thrown away during set-up. So the id comes with the first table.
 
+A tier that an earlier release began derives its id from a table's UUID, that table's time of restore and the members' addresses. We first drew that
+one at random too. The test that opens one kept store twice then showed that a tier whose disks go back to images from before the upgrade would lose its clients.
+
 ## After the loss of a whole tier
 
 | Option | Verdict |

@@ -100,15 +100,27 @@ bool AwaitsId(Core& core) {
 }
 
 Status NameTier(Core& core, const net::Headers& request) {
+  LACUNA_TRY(NameTierIfInUse(core));
   const std::optional<net::TierName> name = MeantBy(request).name;
   const std::string id = name ? name->id : HexEncode(RandomBytes(net::kTierIdDigits / 2));
   LACUNA_TRY(core.catalog().AddTierId(id, /*only_as_first=*/true));
   return CheckMeansThisTier(core, request);
 }
 
+// The id is derived, so that the tier gets the same one if its disks are put back to images from
+// before the upgrade. A copy differs in its addresses, or in the time of its restore.
 Status NameTierIfInUse(Core& core) {
-  const bool is_due = AwaitsId(core) && core.catalog().health() && HasTables(core.ledger());
-  return is_due ? NameTier(core, {}) : Status();
+  if (!AwaitsId(core) || !core.catalog().health()) return {};
+  for (const History& history : core.ledger().All()) {
+    const TableState& state = history.state();
+    if (state.head == 0) continue;
+    LACUNA_ASSIGN(const Record head, history.At(state.head));
+    const std::string facts =
+        std::format("{} {} {}", head.uuid, state.restored, core.peers().identity().place);
+    const std::string id = Sha256(facts).Hex().substr(0, net::kTierIdDigits);
+    return core.catalog().AddTierId(id, /*only_as_first=*/true);
+  }
+  return {};
 }
 
 Status ReplaceTier(Core& core, const std::string& id) {

@@ -106,7 +106,10 @@ def test_a_floor_refuses_another_history_and_goes_on_with_its_own(cluster, store
     restore(cluster.host, store)
     assert cluster.host.status()["tables"][-1]["floor"] == seen["log"][0]["token"]
     assert cluster.host.query("FROM ticks")["refused"] == "stale"
+    cluster.host.stop()
+    (cluster.host.data / "known_tiers").unlink(missing_ok=True)  # It has met only the other tier.
     restore(cluster.origin, store)
+    cluster.host.start()
     reply = cluster.host.query(QUERY, "--fetch-limit=0")
     assert reply["rows"] == answer(VERSIONS[5])
     assert reply["releases"]["ticks"] > seen["releases"]["ticks"]

@@ -32,7 +32,7 @@ def stored_roster(cluster):
 
 
 def test_it_is_named_until_it_is_gone(make_tier):
-    cluster, ticks = make_tier(3, 0)
+    cluster, ticks = make_tier(3)
     with OldOrigin(cluster) as old:
         for origin in cluster.origins:
             origin.destroy()

@@ -3,6 +3,7 @@
 import contextlib
 import shutil
 import socket
+import tempfile
 import time
 
 import pytest
@@ -156,6 +157,12 @@ def test_one_of_three_origins_keeps_its_copies_until_a_successor_has_them(make_t
     assert {len(names) for names in holders(cluster.origins).values()} == {3}
 
 
+def as_a_new_machine(cluster, *addresses):
+    """The flags of a publisher that remembers no tier."""
+    state = tempfile.mkdtemp(dir=cluster.directory)
+    return [f"--origins={','.join(addresses)}", f"--state-dir={state}"]
+
+
 def test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query(make_tier):
     cluster, ticks = make_tier(4)
     ticks.append()
@@ -163,7 +170,7 @@ def test_an_address_that_has_gone_to_another_tier_takes_no_publish_or_query(make
     gone.destroy()
     cluster.run("cluster", "forget", gone.address)
     gone.restart(catalog=None, origins=None)
-    cluster.run("publish", "ticks", ticks.new_file(), f"--origins={gone.address}")
+    cluster.run("publish", "ticks", ticks.new_file(), *as_a_new_machine(cluster, gone.address))
     for _ in range(16):
         ticks.append()
         ticks.assert_reads_whole(ticks.head)
@@ -187,7 +194,7 @@ def test_a_short_or_respelt_list_does_not_lead_to_the_other_tier(make_tier, list
     gone.destroy()
     cluster.run("cluster", "forget", gone.address)
     gone.restart(catalog=None, origins=None)
-    other = cluster.publish("ticks", ticks.new_file(), f"--origins={gone.address}")
+    other = cluster.publish("ticks", ticks.new_file(), *as_a_new_machine(cluster, gone.address))
     for _ in range(12):
         ticks.append(flags=[f"--origins={','.join(seeds)}"])
         ticks.assert_reads_whole(ticks.head)
@@ -208,7 +215,7 @@ def test_a_member_that_a_host_with_one_listed_origin_has_learnt_of_may_change_ti
     gone.destroy()
     cluster.run("cluster", "forget", gone.address)
     gone.restart(catalog=None, origins=None)
-    cluster.publish("new", ticks.new_file(), f"--origins={gone.address}")
+    cluster.publish("new", ticks.new_file(), *as_a_new_machine(cluster, gone.address))
     for origin in others:
         origin.kill()
     cluster.host.resume()
@@ -236,9 +243,12 @@ def test_an_address_that_has_gone_to_another_tier_is_not_believed_while_the_othe
     gone.restart(catalog=None, origins=None)
     getattr(stays, fault)()
     for seeds in ([gone.address, stays.address], by_name(gone, stays)):
-        flags = [f"--origins={','.join(seeds)}", "--origin-wait=0s"]
+        flags = [*as_a_new_machine(cluster, *seeds), "--origin-wait=0s"]
         done = cluster.run("publish", "ticks", ticks.new_file(), *flags, check=False)
         assert done.returncode == 1 and f"was never in one tier with {seeds[1]}" in done.stderr
+    flags = [f"--origins={gone.address},{stays.address}", "--origin-wait=0s"]
+    done = cluster.run("publish", "ticks", ticks.new_file(), *flags, check=False)
+    assert done.returncode == 1 and "is not in the tier" in done.stderr
     assert ask_head(cluster, gone) == "no_such_table"
     # A silent origin that the tier knows, though by its number, stops nobody.
     listed = f"--origins={','.join(by_name(stays, third))}"
@@ -299,7 +309,7 @@ def test_a_host_that_lists_one_origin_does_not_believe_a_remembered_address(make
     gone.destroy()
     cluster.run("cluster", "forget", gone.address)
     gone.restart(catalog=None, origins=None)
-    cluster.publish("other", ticks.new_file(), f"--origins={gone.address}")
+    cluster.publish("other", ticks.new_file(), *as_a_new_machine(cluster, gone.address))
     for _ in range(12):
         known.write_text(remembered)
         host.start()
