@@ -1,6 +1,7 @@
 # What a tier still does not bear
 
-The project's own records list these. Each has an expected failure in tests/e2e/origin/test_open_tier.py.
+The project's own records list these. The first is among [the limits of a tier](../../limits-of-a-tier.md), and each of the others has
+an expected failure in tests/e2e/origin/test_open_tier.py.
 
 **Three origins at once.** A blob has three copies, so some three origins hold all of them, however they are placed. More
 copies move the number, and [copysets](../../copysets.md) make the loss rarer and larger. A tester's script that kills three

@@ -60,15 +60,6 @@ def test_a_tier_that_restarts_without_one_origin_commits(make_tier):
     assert publishes(cluster, ticks, "--origin-wait=5s")
 
 
-@is_open("a blob has three copies")
-def test_a_table_outlasts_three_origins_of_seven(make_tier):
-    cluster, ticks = make_tier(7, 0, threads=2)
-    root = ticks.append().split("-")[1]
-    wait_settled(cluster)
-    kill_all([origin for origin in cluster.origins if blob_paths(origin, f"{root}.page")][:3])
-    assert publishes(cluster, ticks, "--origin-wait=1s")
-
-
 @is_open("each is an entry of the catalog for good")
 def test_ids_that_make_no_version_do_not_add_up_in_etcd(make_tier):
     cluster, ticks = make_tier(3, 0)
