@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/parallel.h"
+#include "base/test_controls.h"
 #include "net/http/client.h"
 #include "net/http/metrics_server.h"
 #include "net/revocation_feed.h"
@@ -221,27 +222,27 @@ class RunningOrigin final : public Origin {
     live_merges_ = std::make_unique<LiveMergeService>(*core_, LocalAddress(options.listen, port()),
                                                       options.start_merger);
     if (options.metrics_listen) LACUNA_TRY(StartMetrics(options));
-    Repeat(kTickInterval, [this] { repair_.Tick(); });
-    Repeat(kTickInterval, [this] { scrubber_.Tick(); });
-    Repeat(kTickInterval, [this] { live_merges_->Tick(); });
-    Repeat(kChoreInterval, [this] {
+    Repeat("repair", kTickInterval, [this] { repair_.Tick(); });
+    Repeat("scrub", kTickInterval, [this] { scrubber_.Tick(); });
+    Repeat("live_merges", kTickInterval, [this] { live_merges_->Tick(); });
+    Repeat("notices", kChoreInterval, [this] {
       router_.notices().Tick();
       router_.transfers().uploads().fronts().DropOld();
     });
-    Repeat(kChoreInterval, [this] {
+    Repeat("disk", kChoreInterval, [this] {
       core_->store().CloseFiles();
       repair_.CheckDisk();
       FlushLedger();
     });
-    Repeat(kChoreInterval,
+    Repeat("pack", kChoreInterval,
            [&packer = core_->catalog().packer(), restart = options.ask_for_restart] {
              packer.Tick();
              if (packer.wants_restart()) restart();
            });
-    Repeat(kChoreInterval, [this] { repair_.pulse().Beat(); });
+    Repeat("pulse", kChoreInterval, [this] { repair_.pulse().Beat(); });
     if (!options.lone()) {
       ledger_copy_ = std::make_unique<LedgerCopy>(file_system, options.data, core_->ledger());
-      Repeat(kTickInterval, [this] { ledger_copy_->Tick(); });
+      Repeat("ledger_copy", kTickInterval, [this] { ledger_copy_->Tick(); });
     }
     // If the disk fails this, a restart takes more of the time since for a step, and no less.
     const auto keep_files = [this, &file_system, data = options.data] {
@@ -249,17 +250,23 @@ class RunningOrigin final : public Origin {
       std::ignore = KeepSpareRoom(file_system, data);
     };
     keep_files();
-    Repeat(kChoreInterval, keep_files);
-    if (!options.lone()) Repeat(kPingPause, [this] { Ping(); });
-    if (!options.lone()) Repeat(kAlarmInterval, [this] { PingIfAlarmed(); });
+    Repeat("keep_files", kChoreInterval, keep_files);
+    if (!options.lone()) threads_.emplace_back([this] { KeepPinging(); });
+    if (!options.lone()) Repeat("alarm", kAlarmInterval, [this] { PingIfAlarmed(); });
     if (!options.lone())
-      Repeat(kTickInterval, [this, labels = options.labels] { Register(labels); });
-    Repeat(kChoreInterval, [this] { std::ignore = NameTierIfInUse(*core_); });
-    Repeat(kGossipInterval, [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
-      gossip.Round();
-      core_->fleet().Forget();
-    });
+      Repeat("register", kTickInterval, [this, labels = options.labels] { Register(labels); });
+    Repeat("name_tier", kChoreInterval, [this] { std::ignore = NameTierIfInUse(*core_); });
+    Repeat("gossip", kGossipInterval,
+           [this, gossip = Gossip(core_->peers(), core_->fleet())]() mutable {
+             gossip.Round();
+             core_->fleet().Forget();
+           });
     if (!options.lone()) WatchCertificates(options);
+    // The catalog polls by itself. This lets a test bring the ledger up to date at once.
+    if (test_controls::AreOn()) {
+      Repeat("read_catalog", std::chrono::days(1),
+             [this] { std::ignore = core_->catalog().Refresh(); });
+    }
     return {};
   }
 
@@ -280,10 +287,12 @@ class RunningOrigin final : public Origin {
   }
 
   // A steady pace could fall into step with another origin's stalls.
-  void Ping() {
-    if (!SleepFor(Jitter(kPingPause), stop_.get_token())) return;
-    core_->peers().NoteSyncTime(repair_.pulse().sync_time());
-    core_->peers().PingSome();
+  void KeepPinging() {
+    for (Chore chore("ping");
+         chore.AwaitTurn(kPingPause + Jitter(kPingPause), stop_.get_token());) {
+      core_->peers().NoteSyncTime(repair_.pulse().sync_time());
+      core_->peers().PingSome();
+    }
   }
 
   void PingIfAlarmed() {
@@ -311,12 +320,13 @@ class RunningOrigin final : public Origin {
       return addresses;
     };
     threads_.push_back(net::FollowRevocations({options.tls, others, kChoreInterval}));
-    Repeat(kTickInterval, [this, tls = options.tls,
-                           told = options.tls->revocations_digest()]() mutable {
-      if (const std::string now = tls->revocations_digest(); std::exchange(told, now) != now) {
-        TellOfRevocations(*tls);
-      }
-    });
+    Repeat("revocations", kTickInterval,
+           [this, tls = options.tls, told = options.tls->revocations_digest()]() mutable {
+             if (const std::string now = tls->revocations_digest();
+                 std::exchange(told, now) != now) {
+               TellOfRevocations(*tls);
+             }
+           });
     // The catalog's own link is to one member, and outlasts a renewal. A new handshake with each
     // shows the certificate that it has now.
     threads_.emplace_back([tls = options.tls, members = options.catalog](std::stop_token stop) {
@@ -340,9 +350,10 @@ class RunningOrigin final : public Origin {
               {kTellingTimeout});
   }
 
-  void Repeat(Duration pause, std::function<void()> work) {
-    threads_.emplace_back([pause, work = std::move(work), stop = stop_.get_token()] {
-      while (SleepFor(pause, stop)) work();
+  // Tests know the chore by its name.
+  void Repeat(const char* name, Duration pause, std::function<void()> work) {
+    threads_.emplace_back([name, pause, work = std::move(work), stop = stop_.get_token()] {
+      for (Chore chore(name); chore.AwaitTurn(pause, stop);) work();
     });
   }
 

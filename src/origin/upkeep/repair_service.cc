@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/test_controls.h"
 #include "base/text.h"
 #include "net/rules.h"
 #include "origin/bucket/bucket.h"
@@ -140,7 +141,9 @@ void RepairService::Tick() {
     Result<std::set<std::string>> tables = AllTables();
     if (tables) to_recount_ = *std::move(tables);
   }
-  if (IsDue(Now()) && core_.catalog().Refresh()) Round();
+  if (!IsDue(Now()) || !core_.catalog().Refresh()) return;
+  Chore::FoundWork();
+  Round();
 }
 
 bool RepairService::HasWorkLeft() const {
