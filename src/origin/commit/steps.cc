@@ -5,7 +5,6 @@
 
 #include "format/new_table.h"
 #include "format/request.h"
-#include "net/rules.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/graph.h"
 
@@ -49,11 +48,6 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
           .operation = root.operation,
           .request = format::RequestOf(root),
           .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
-}
-
-Status CheckAllCanRead(const format::Root& root, const Peers& peers) {
-  if (!root.tree.moves || peers.membership().rules >= net::kOldestRules) return {};
-  return Fail(Code::kConflict, Reason::kProgramTooOld, "upgrade every origin to 0.5.0 or later");
 }
 
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,

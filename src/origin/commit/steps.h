@@ -23,9 +23,6 @@ Status CheckCommitId(const std::string& id);
 // The record of `root`, but for its time, publisher, id and stage. `head` is empty for a first one.
 Record RecordAfter(const Record& head, const format::Root& root, const Digest& id);
 
-// Fails if the tier may have an origin that can't read such a version.
-Status CheckAllCanRead(const format::Root& root, const Peers& peers);
-
 // A commit counts only the copies of what it adds, and relies on its parent's for the rest. But
 // those were made for the tier as it was then, which is `counted_for`. If it has outgrown that,
 // this counts all the copies under `root`, and makes those that are lacking. An origin that merely
