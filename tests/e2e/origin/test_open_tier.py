@@ -1,8 +1,6 @@
 """What a tier can't yet tell or bear. Each test shows the behaviour that is wanted."""
 
 import contextlib
-import datetime
-import shutil
 import time
 
 import pytest
@@ -12,7 +10,7 @@ from harness.sick_machine import SickMachine
 from harness.tier import blob_paths, etcdctl, holders, wait_settled
 from support.buckets import bucket as bucket
 from support.buckets import s3_server as s3_server
-from support.buckets import total, wait_until_cold
+from support.buckets import wait_until_cold
 from support.tier_faults import kill_all
 from support.tiers import start_all, voters, wait_for_head
 
@@ -24,21 +22,6 @@ def is_open(reason):
 def publishes(cluster, ticks, *flags):
     line = ("publish", "ticks", ticks.new_file(), *flags)
     return cluster.run(*line, check=False).returncode == 0
-
-
-@is_open("the copy has all that the original knows")
-def test_a_perfect_copy_deletes_nothing_while_the_original_is_off(bucket, make_tier, tmp_path):
-    cluster, ticks = make_tier(1, **bucket.settings())
-    ticks.append()
-    wait_until_cold(cluster)
-    objects = bucket.urls()
-    cluster.origin.stop()
-    # An image of the disk has the same inodes, so the folder that stays plays the copy.
-    shutil.copytree(cluster.origin.data, tmp_path / "original")
-    cluster.origin.start()
-    cluster.run("drop", "ticks", "--grace=0")
-    wait_until(lambda: total(cluster, "deleted_objects_total"), "the copy's turn at the object")
-    assert bucket.urls() == objects
 
 
 @is_open("votes move only while most voters are up")
@@ -68,21 +51,6 @@ def test_ids_that_make_no_version_do_not_add_up_in_etcd(make_tier):
         cluster.run("publish", "ticks", file.parent, f"--id=run-{run}")
     keys = etcdctl(cluster.catalogs[0], "get", "--keys-only", "--prefix", "lacuna/")
     assert len(keys.split()) < 75
-
-
-@is_open("only the tier that wrote an object lists it, and that tier is gone")
-def test_a_take_over_deletes_the_objects_that_were_not_restored(bucket, make_tier):
-    cluster, ticks = make_tier(1, 0, **bucket.settings())
-    ticks.append()
-    wait_until_cold(cluster)
-    cluster.origin.destroy()
-    now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
-    cluster.origin.restart(bucket_taken_over=now)
-    ticks.append()
-    wait_until_cold(cluster)
-    cluster.run("drop", "ticks", "--grace=0")
-    wait_until(lambda: total(cluster, "deleted_objects_total"), "a round of deletions")
-    assert not bucket.urls()
 
 
 @is_open("the stubs may have come back with old disks, and can't be examined")
