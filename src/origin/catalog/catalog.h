@@ -90,11 +90,15 @@ class Catalog {
 
   // Forgetting needs no check against the ledgers, since it is how to get past that check.
   Status SetStanding(const StandingRequest& request);
+  // Adds to Roster::ids. With `only_as_first`, it changes nothing if the tier has any. The change
+  // is confirmed with the next one. Fails while the tier's rules allow no ids.
+  Status AddTierId(const std::string& id, bool only_as_first);
 
   Packer& packer() { return packer_; }
 
   // Fails once the tier has forgotten this origin. No move to another etcd waits for it then, so
   // the catalog that it reads may have been left behind, and it must tell no client what is there.
+  // It learns of that from the catalog, or from any origin that answers one of its pings.
   Status CheckMember() const;
   // The outcome of the last read.
   Status health() const;
@@ -134,6 +138,7 @@ class Catalog {
   void AwaitCheck();
   void Answer(const Status& status, const std::function<bool(const Waiter&)>& which);
   void Release(const Status& status, const std::function<bool(const Waiter&)>& which);
+  void HeedDismissals() LACUNA_REQUIRES(changing_);
   Status ReadOnce();
   Result<bool> Follow(const CatalogStore::Position& position) LACUNA_REQUIRES(changing_);
   Status Check(StoreSession session) LACUNA_REQUIRES(changing_);
@@ -165,7 +170,7 @@ class Catalog {
   const std::unique_ptr<CatalogStore> store_;
   Ledger& ledger_;
   Peers& peers_;
-  Packer packer_{*store_, ledger_, peers_};
+  Packer packer_{*store_, ledger_};
 
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;
   std::atomic<uint64_t> cluster_ = 0;  // That the ledger has noted. See LedgerReply::catalog.

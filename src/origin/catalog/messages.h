@@ -29,7 +29,7 @@ inline constexpr std::string_view kRecordsPath = "/v1/tier/records";      // Rec
 inline constexpr std::string_view kStagePath = "/v1/tier/stage-records";  // StageRequest
 inline constexpr std::string_view kWitnessPath = "/v1/tier/witness";      // Mark, WitnessReply
 inline constexpr std::string_view kHoldPath = "/v1/tier/hold";            // HoldRequest, Reply
-// The same, but as EncodeWithPages() gives the request. Only after the switch.
+// The same, but as EncodeWithPages() gives the request.
 inline constexpr std::string_view kHoldPagesPath = "/v1/tier/hold-pages";
 
 // For origins, and publishers of every table.
@@ -126,11 +126,15 @@ struct StandingRequest {
   Standing standing = Standing::kActive;
   // Of its seat, as the command saw it. A request that is late then reverses nothing.
   std::optional<uint64_t> revision;
+  // The whole seat, by which an origin can tell that only its vote has moved since. Commands and
+  // origins of 0.5.0 go by `revision` alone.
+  std::optional<Seat> seen;
 };
 
 struct AcceptRequest {
   // As the command saw it. If it has risen since, the request changes nothing.
   std::optional<int64_t> accepted_ms;
+  std::string of_tier;  // If not empty, the id of a tier that this one replaces.
 };
 
 // The end of a history as an operator names it: a token, or TABLE@0 if it has no version.
@@ -159,7 +163,7 @@ void from_json(const nlohmann::json& in, Retention& retention);
 LACUNA_GROWN_JSON(TableState, (head, root, retention, epoch), partners, rivals, verdicts, rejected,
                   restored, lost_times, misdated_times)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tag, versions, time_ms, publisher, id, revision, removed)
-LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes, returns)
+LACUNA_GROWN_JSON(Seat, (standing, revision), labels, votes, returns, mere_join)
 void to_json(nlohmann::json& out, const Roster& roster);
 void from_json(const nlohmann::json& in, Roster& roster);
 LACUNA_GROWN_JSON(Summary, (roster, tables), tags, settled_ms, accepted_ms)
@@ -176,8 +180,8 @@ LACUNA_GROWN_JSON(HoldRequest, (table, blobs, fetch_for_stage), stage_of_pages, 
                   lease_for_stage, lists_untold, keeps_room)
 LACUNA_GROWN_JSON(HoldReply, (instance, present), untold, bad)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StageRequest, table, records)
-LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms)
+LACUNA_GROWN_JSON(StandingRequest, (address, standing), revision, seen)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AcceptRequest, accepted_ms, of_tier)
 
 template <typename Message>
 Result<Message> ParseReply(const Result<std::string>& reply) {

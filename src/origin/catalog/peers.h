@@ -51,12 +51,16 @@ struct Backlog {
   bool offers = false;    // It has staged copies that belong elsewhere.
   bool doubts = false;    // The others may count on copies of its own that it has yet to examine.
   bool neglects = false;  // Its own disk or ledger keeps it from looking after some table.
+  // Origins have come, gone or filled up since its last survey, which may be running or may hang.
+  bool outdated = false;
   std::set<std::string> idle;  // The origins whose copies its last survey did not count on.
 };
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
+// An origin that the tier has forgotten also gets the roster that says so.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time = {}, std::optional<Backlog> backlog = {});
+                            Duration sync_time = {}, const Backlog& backlog = {},
+                            std::optional<Roster> roster = {});
 
 // Of such a reply. All is false if it does not say.
 Backlog BacklogIn(std::string_view ping_reply);
@@ -65,6 +69,12 @@ Backlog BacklogIn(std::string_view ping_reply);
 struct Unwell {
   std::set<std::string> down;
   std::set<std::string> slow;
+};
+
+// What a net::TierName is checked against.
+struct TierIdentity {
+  std::set<std::string> ids;  // See Roster::ids.
+  std::string place;          // See net::TierName.
 };
 
 // Thread-safe. Calls block, and a reply that is not a success becomes its Error.
@@ -107,8 +117,6 @@ class Peers {
   const std::string& instance() const { return instance_; }
   bool lone() const { return lone_; }
   const net::Labels& labels() const { return labels_; }  // From this origin's settings.
-  // Whether the tier follows this release's rules. A lone origin always does.
-  bool switched() const;
   // The origins named in the settings, and this one. They are the tier until it has a roster.
   const std::set<std::string>& seeds() const { return seeds_; }
 
@@ -116,6 +124,7 @@ class Peers {
   std::shared_ptr<const net::Placement> placement() const;
   // For Record::tier. Take it before any copy is counted.
   TierShape shape() const;
+  TierIdentity identity() const;
   net::Membership membership() const;
   uint64_t membership_revision() const;
 
@@ -127,8 +136,12 @@ class Peers {
   void PingRestarting();
   // Pings all if Lookout says so, and returns whether it did. Call it often, on another thread.
   bool PingIfAlarmed();
-  // Takes in the body of another origin's ping.
-  void NotePinged(std::string_view body);
+  // Takes in the body of another origin's ping, and returns whether the tier has forgotten that
+  // origin.
+  bool NotePinged(std::string_view body);
+  // The merged rosters with which others have answered pings since the last call, because they have
+  // forgotten this origin. Empty if none has.
+  Roster TakeDismissals();
   bool IsUp(const std::string& address) const;
   // It is up, and worth waiting for (wellness.h). Ask the others only when the well are too few.
   bool IsWell(const std::string& address) const;
@@ -253,9 +266,12 @@ class Peers {
   mutable Mutex mutex_;
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   TierShape shape_ LACUNA_GUARDED_BY(mutex_);
+  TierIdentity identity_ LACUNA_GUARDED_BY(mutex_);
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> forgotten_ LACUNA_GUARDED_BY(mutex_);
+  Roster dismissals_ LACUNA_GUARDED_BY(mutex_);
   std::optional<Deadline> has_catalog_since_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, Liveness> liveness_ LACUNA_GUARDED_BY(mutex_);
   Lookout lookout_ LACUNA_GUARDED_BY(mutex_){self_};

@@ -5,7 +5,6 @@
 
 #include "format/new_table.h"
 #include "format/request.h"
-#include "net/later_rules.h"
 #include "origin/replication/copies.h"
 #include "origin/replication/graph.h"
 
@@ -49,18 +48,6 @@ Record RecordAfter(const Record& head, const format::Root& root, const Digest& i
           .operation = root.operation,
           .request = format::RequestOf(root),
           .gains = TakesNoRowOut(root) ? head.gains + 1 : 0};
-}
-
-Status CheckAllCanRead(const format::Root& root, const Peers& peers) {
-  if (root.tree.summary.marked_rows > 0 && !peers.switched()) {
-    return Fail(Code::kConflict, Reason::kUnknownFormat,
-                "a version with marked rows needs every origin upgraded");
-  }
-  if (!root.tree.moves || peers.membership().rules >= net::kRulesWithMoves) return {};
-  return Fail(Code::kConflict, Reason::kUnknownFormat,
-              "nothing was committed: origins before 0.5.0 can't read a version with upserted "
-              "rows. Upgrade and start every origin, or forget those that are gone; `lacuna "
-              "cluster status` lists them");
 }
 
 Status CatchUpVersion(Graph& graph, Copies& copies, Peers& peers, const std::string& table,

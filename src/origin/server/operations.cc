@@ -6,6 +6,7 @@
 #include <map>
 #include <tuple>
 
+#include "net/rules.h"
 #include "origin/catalog/messages.h"
 #include "origin/fleet/fleet.h"
 
@@ -54,6 +55,17 @@ std::string WhatItSurvives(const net::ClusterStatus& cluster, const RepairServic
   }
   Exposure exposure = repair.exposure(down, adrift, repairing);
   exposure.catalog = cluster.catalog;
+  // Each survey takes another origin to have its share unless that one reports otherwise. So an
+  // origin whose own count is out of date may lack a copy of any file, and nobody would say so.
+  const auto is_uncounted = [&](const net::OriginStatus& origin) {
+    if (!origin.reachable || origin.membership == 0 || adrift.contains(origin.address))
+      return false;
+    const auto said = backlogs.find(origin.address);
+    const Backlog backlog = said == backlogs.end() ? repair.backlog() : said->second;
+    return backlog.outdated && !backlog.doubts;
+  };
+  const size_t uncounted = std::ranges::count_if(cluster.origins, is_uncounted);
+  exposure.in_doubt = std::max(exposure.in_doubt, uncounted);
   for (const net::OriginStatus& origin : cluster.origins) {
     if (!origin.reachable) continue;
     // It may have come back on an empty or an old disk.
@@ -86,9 +98,8 @@ net::ClusterStatus GatherStatus(Core& core, const RepairService& repair) {
     Result<net::OriginStatus> status = repair.status();
     if (member.address != core.peers().self()) {
       status = *answer ? net::Decode<net::OriginStatus>(**answer) : answer->error();
-      // Its ping has no clock, so it counts for nothing in a check of the catalog.
-      if (status && !net::ParseMessage(**answer).contains("clock")) {
-        status->problem = "it is of a release before 0.3.0, and takes no part; upgrade it";
+      if (status && status->rules < net::kOldestRules) {
+        status->problem = "it is of a release before 0.5.0; upgrade it";
       }
       if (status) backlogs[member.address] = BacklogIn(**answer);
       ++answer;
@@ -137,7 +148,7 @@ Result<std::string> AnswerOfFleet(const Fleet& fleet, std::string_view path,
 Result<Roster> ReadRoster(Core& core) {
   if (core.peers().lone()) return Roster();
   LACUNA_ASSIGN(const Roster roster, core.catalog().ReadRoster());
-  // Commands need only the standings, and those of 0.3.0 can read no more.
+  // Commands need only the standings, and an earlier release's would refuse later rules.
   return Roster{.seats = roster.seats};
 }
 
