@@ -1,3 +1,5 @@
+#include <string_view>
+
 #include "cli/command.h"
 #include "cli/commands.h"
 #include "cli/logging.h"
@@ -10,6 +12,10 @@ int main(int argc, char** argv) {
   StartLogging();
   if (argc == 2 && argv[1] == lacuna::host::kTemplateFlag) return lacuna::host::RunTemplate();
   if (argc == 3 && argv[1] == kDecoderFlag) RunDecoder(argv[2]);
+  int first = 1;  // The flags of tests come before the command.
+  while (first < argc && std::string_view(argv[first]).starts_with("--test-")) ++first;
+  const std::string_view command = first < argc ? argv[first] : "";
+  if (command == "host" || command == "origin") WriteLogFileInBackground();
   CLI::App app("Answers SQL from partial local copies of large Parquet tables.", "lacuna");
   AddAllCommands(app);
   return RunProgram(app, argc, argv);
