@@ -7,6 +7,7 @@
 
 #include "base/mutex.h"
 #include "base/result_testing.h"
+#include "base/test_clock.h"
 #include "net/net_testing.h"
 #include "net/placement.h"
 #include "net/seeds_wire.h"
@@ -370,6 +371,8 @@ TEST_F(TierTest, ReadGoesRoundTwoOriginsThatAreDeadPausedOrCrawling) {
 }
 
 TEST_F(TierTest, OurOwnSlowLinkCausesNoDuplicateTransfer) {
+  // A stall of one mock origin's thread would rightly make the client ask another.
+  const test_clock::SlowMotion slow_motion(5);
   StartTier(3);
   AddFile(100, 20'000);
   const auto link = std::make_shared<MockLink>(600e3);

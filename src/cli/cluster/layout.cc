@@ -6,7 +6,6 @@
 #include <sstream>
 
 #include "cli/etcd_flags.h"
-#include "cli/node/test_flags.h"
 #include "net/tls/authority.h"
 
 namespace lacuna::cli {
@@ -15,6 +14,11 @@ namespace {
 using net::Role;
 
 constexpr size_t kCatalogMembers = 3;
+
+std::vector<std::string>& PassedOn() {
+  static std::vector<std::string> flags;
+  return flags;
+}
 
 struct Draft {
   LocalNode node;
@@ -115,8 +119,7 @@ class Preparer {
       draft.config.insert("data", "data");
       draft.node.argv = {programs_ / "lacuna", std::string(net::RoleName(role)), "--config",
                          draft.node.config()};
-      const std::vector<std::string>& test_flags = GivenTestFlags();
-      draft.node.argv.insert(draft.node.argv.begin() + 1, test_flags.begin(), test_flags.end());
+      draft.node.argv.insert(draft.node.argv.begin() + 1, PassedOn().begin(), PassedOn().end());
       drafts.push_back(std::move(draft));
     }
     return drafts;
@@ -160,6 +163,8 @@ class Preparer {
 };
 
 }  // namespace
+
+void PassOnToNodes(std::string flag) { PassedOn().push_back(std::move(flag)); }
 
 Result<ClusterLayout> PrepareCluster(const ClusterOptions& options, PortKeeper& ports) {
   const size_t origins_before = CountExisting(options.directory, Role::kOrigin);

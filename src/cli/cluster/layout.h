@@ -41,6 +41,9 @@ struct ClusterLayout {
   std::vector<LocalNode> nodes;  // Catalog members, then origins, then hosts.
 };
 
+// The origins and hosts of later layouts get this flag before their command.
+void PassOnToNodes(std::string flag);
+
 // Creates whatever the folder lacks. Config files that exist keep their keys, except those that
 // the options set.
 Result<ClusterLayout> PrepareCluster(const ClusterOptions& options, PortKeeper& ports);

@@ -13,17 +13,13 @@
 #include "base/file.h"
 #include "base/test_clock.h"
 #include "base/test_controls.h"
+#include "cli/cluster/layout.h"
 #include "net/transport/socket.h"
 
 namespace lacuna::cli {
 namespace {
 
 constexpr size_t kCallBytesMax = 1024;
-
-std::vector<std::string>& Given() {
-  static std::vector<std::string> flags;
-  return flags;
-}
 
 Status MoveClock(const std::string& verb, const std::string& amount) {
   if (!test_clock::IsOn()) {
@@ -103,12 +99,12 @@ Status StartServing(const Path& folder) {
 
 void AddTestFlags(CLI::App& app) {
   const auto start_clock = [](double rate) {
-    Given().push_back(std::format("--test-clock={}", rate));
+    PassOnToNodes(std::format("--test-clock={}", rate));
     test_clock::TurnOn();
     test_clock::SetRate(rate);
   };
   const auto start_controls = [](const std::string& folder) {
-    Given().push_back("--test-controls=" + folder);
+    PassOnToNodes("--test-controls=" + folder);
     test_controls::TurnOn();
     const Status started = StartServing(folder);
     if (!started) throw CLI::ValidationError("--test-controls", started.error().message);
@@ -118,7 +114,5 @@ void AddTestFlags(CLI::App& app) {
       ->group("");
   app.add_option_function<std::string>("--test-controls", start_controls)->group("");
 }
-
-const std::vector<std::string>& GivenTestFlags() { return Given(); }
 
 }  // namespace lacuna::cli
