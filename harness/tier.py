@@ -1,5 +1,6 @@
 """Looks into origins and their catalog, and changes their membership."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -7,7 +8,8 @@ import ssl
 import subprocess
 import urllib.request
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -74,11 +76,26 @@ def holders(origins: Iterable[Node], pattern: str = "*", table: str = "*") -> di
     return dict(found)
 
 
+def run_chores(origins: Iterable[Node], *names: str) -> None:
+    """On all of them at once. It passes over those that have no controls, as old releases do."""
+    controls = [each for origin in origins if (each := origin.controls)]
+    with ThreadPoolExecutor(max(len(controls), 1)) as pool:
+        list(pool.map(lambda each: each.run_chores(*names), controls))
+
+
 def wait_settled(cluster: Cluster) -> None:
-    """Until each running origin has all the copies that it should, and no others."""
-    running = [origin.address for origin in cluster.origins if origin.running()]
+    """Until each running origin has all the copies that it should, and no others.
+
+    Each look follows a ping, a read of the catalog and a repair on every origin, so no figure is
+    older than this call. It looks again because one origin's repair makes work for another's.
+    """
+    nodes = [origin for origin in cluster.origins if origin.running()]
+    running = [origin.address for origin in nodes]
 
     def settled() -> bool:
+        if cluster.catalogs:
+            run_chores(nodes, "ping")
+        run_chores(nodes, "read_catalog", "disk", "repair")
         if not cluster.origins_have_met():
             return False
         status = tier_status(cluster)
@@ -89,6 +106,31 @@ def wait_settled(cluster: Cluster) -> None:
         )
 
     wait_until(settled, "the origins to settle")
+
+
+@contextlib.contextmanager
+def all_well(cluster: Cluster) -> Iterator[None]:
+    """Within the block, no origin tells a client that any is down or slow, even under load.
+
+    The origins ping each other until they all say so, and then send no more pings.
+    """
+    context = tls_context(cluster.publisher_config)
+
+    def names_nobody(origin: Node) -> bool:
+        with contextlib.closing(OriginConnection(origin, context)) as link:
+            response = link.call("GET", "/v1/membership")[0]
+        return response.getheader("Lacuna-Down") == response.getheader("Lacuna-Slow") == ""
+
+    def are_well() -> bool:
+        run_chores(cluster.origins, "pulse", "ping")
+        return all(map(names_nobody, cluster.origins))
+
+    with contextlib.ExitStack() as stack:
+        for controls in filter(None, (origin.controls for origin in cluster.origins)):
+            stack.enter_context(controls.holding("ping"))
+            stack.enter_context(controls.holding("alarm"))
+        wait_until(are_well, "the origins to find each other well")
+        yield
 
 
 def etcdctl(member: Node, *arguments: str | Path) -> str:

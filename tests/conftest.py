@@ -11,8 +11,9 @@ import uuid
 import pytest
 
 from harness.cluster import Cluster
+from harness.controls import has_controls
 from harness.network import use_own_loopback
-from harness.program import ROOT
+from harness.program import LACUNA, ROOT
 from harness.proxy import Proxy
 from support.logs import keep_logs, tail
 from support.publishing import write
@@ -69,6 +70,9 @@ def pytest_runtest_teardown(item):
 
 @contextlib.contextmanager
 def checked_cluster(directory, **options):
+    """A tier has controls by default, for `wait_settled`."""
+    is_tier = options.get("origins", 1) > 1
+    options.setdefault("controls", is_tier and has_controls(options.get("program", LACUNA)))
     with Cluster(directory, **options) as cluster:
         yield cluster
     assert not cluster.crashes(), "\n".join(f"{n.log}:\n{tail(n.log)}" for n in cluster.nodes)

@@ -11,7 +11,7 @@ import pytest
 
 from harness.large_tables import owners
 from harness.program import wait_until
-from harness.tier import OriginConnection, blob_paths, metric, tls_context
+from harness.tier import OriginConnection, all_well, blob_paths, metric, tls_context
 from support.chain_gates import at_link, crawl_into, gated
 from support.publishing import listing, start
 from support.tier_table import SQL, Ticks
@@ -122,7 +122,8 @@ def test_every_command_sends_a_file_once(make_tier, tmp_path):
     def assert_sent_once(tier, *command):
         before = sum(gate.inward_bytes for gate in tier.gates)
         stored = set(blob_paths(tier.cluster.origin, "*.file"))
-        tier.cluster.run(*command)
+        with all_well(tier.cluster):  # No origin copies from one that is said to be slow.
+            tier.cluster.run(*command)
         new = set(blob_paths(tier.cluster.origin, "*.file")) - stored
         size = sum(path.stat().st_size for path in new)
         assert size < sum(gate.inward_bytes for gate in tier.gates) - before < 1.1 * size
@@ -206,7 +207,8 @@ def test_an_origin_with_a_full_disk_is_replaced_and_named_at_any_link(make_tier,
     for link, gate in enumerate(tier.owners(path, shared_cluster)):
         gate.origin.restart(disk_reserve="1000TB")
         # The same file has the same owners in any table.
-        notes = tier.cluster.run("publish", f"t{link}", path, "--keep-encoding").stderr
+        with all_well(tier.cluster):  # Or the origin might be passed over for its restart.
+            notes = tier.cluster.run("publish", f"t{link}", path, "--keep-encoding").stderr
         assert names(notes, gate) and "is full" in notes
         held = [g for g in tier.gates if list((g.origin.data / f"blobs/t{link}").glob("*.file"))]
         assert len(held) >= 3 and gate not in held

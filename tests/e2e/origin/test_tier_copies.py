@@ -11,6 +11,7 @@ import pytest
 from harness.program import wait_until
 from harness.tier import (
     OriginConnection,
+    all_well,
     blob_paths,
     holders,
     metric,
@@ -180,7 +181,11 @@ def test_one_seed_is_enough_and_reads_spread_over_the_origins(make_tier):
     cluster, ticks = make_tier()
     ticks.append(files=40, rows=100_000)
     cluster.host.configure(origins=[cluster.origin.address])
-    ticks.assert_reads_whole()
+    # A host rightly goes round an origin that is said to be slow, or that it finds silent.
+    cluster.host.argv.insert(1, "--test-clock=0.1")
+    with all_well(cluster):
+        ticks.assert_reads_whole()
+    cluster.host.controls.set_rate(1)
     sent = [metric(origin, "sent_bytes_total", role="host") for origin in cluster.origins]
     assert min(sent) > 0.05 * sum(sent)
     cluster.origin.kill()

@@ -28,6 +28,7 @@ class Gate:
         self.origin = origin
         self.on_midway = lambda gate, client: None
         self.inward_bytes = 0
+        self._counting = threading.Lock()
         self.takes_uploads = threading.Event()  # While it is clear, new ones wait at their start.
         self.takes_uploads.set()
         name, port = origin.address.rsplit(":", 1)
@@ -70,7 +71,8 @@ class Gate:
                 if fate == "crawl":
                     time.sleep(len(data) / CRAWL_BYTES_PER_S)
                 passed += len(data)
-                self.inward_bytes += len(data) * inward
+                with self._counting:
+                    self.inward_bytes += len(data) * inward
                 sink.sendall(data)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_WR)
