@@ -65,7 +65,7 @@ class LedgerTest : public ::testing::Test {
     ledger_->Apply({{.tables = {{"t", state}}}});
     while (*ledger_->Pack("t") || *catalog_->Pack("t", state)) {
     }
-    Packer(*catalog_, *ledger_, peers_).Tick();
+    Packer(*catalog_, *ledger_).Tick();
   }
 
   uint64_t BytesOf(const char* name) {
