@@ -100,11 +100,7 @@ class QueryState : public duck::ClientContextState {
 
   Mode mode = Mode::kRun;
   Dialect dialect;
-  // What has been done to spans of nanoseconds, in what is bound so far. See postgres/spans.h.
-  bool has_added_spans = false;
-  bool has_scaled_spans = false;
-  bool has_guessed_days = false;  // After either, by a cast to INTERVAL.
-  uint64_t read_last = 0;         // as in the Request
+  uint64_t read_last = 0;  // as in the Request
   ReuseStore* reuse = nullptr;
   // See scan/trial.h. It is given what a trial reads, and may return null.
   std::shared_ptr<KnownMisses> (*known_misses)(duck::ClientContext&, const ScanShape&) = nullptr;

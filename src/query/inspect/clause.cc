@@ -9,11 +9,10 @@
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/expression_binder/where_binder.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
-#include "query/plan/far_times.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
+#include "query/types/row_lists.h"
 #include "query/types/stored_values.h"
-#include "query/types/time/bound_casts.h"
 #include "query/types/time/literals.h"
 
 namespace lacuna::query {
@@ -90,8 +89,7 @@ BoundClause::BoundClause(const format::Clause& clause)
       throw duck::BinderException(
           "the key %s must depend on the row's columns, and on nothing else", bound->ToString());
     }
-    MendTimeCasts(context(), bound);
-    ForbidFarTimesAsValues(*binder, *bound);
+    CompareRowsByFields(context(), bound);
     ReferToUsed(bound);
     expressions_.push_back(std::move(bound));
   }

@@ -8,7 +8,6 @@
 #include "duckdb/common/error_data.hpp"
 #include "format/parquet/chunk_ranges.h"
 #include "query/inspect/output_files.h"
-#include "query/plan/far_times.h"
 #include "query/types/nanoseconds.h"
 #include "query/types/parquet_columns.h"
 #include "reader/struct_column_reader.hpp"
@@ -102,7 +101,6 @@ duckdb::DuckDB OpenDatabase() {
   duckdb::DBConfig::GetConfig(*database.instance).SetOption("TimeZone", duckdb::Value("UTC"));
   duckdb::DBConfig::GetConfig(*database.instance).SetOption("Calendar", duckdb::Value("gregorian"));
   RegisterNanoseconds(*database.instance);
-  RegisterFarTimeCheck(*database.instance);
   return database;
 }
 

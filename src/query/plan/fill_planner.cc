@@ -15,7 +15,6 @@
 #include "query/plan/collated_counts.h"
 #include "query/plan/distinct_items.h"
 #include "query/plan/exists_join.h"
-#include "query/plan/far_times.h"
 #include "query/plan/guarded_arguments.h"
 #include "query/plan/join_sides.h"
 #include "query/plan/large_tops.h"
@@ -25,6 +24,7 @@
 #include "query/plan/plain_ctes.h"
 #include "query/plan/plan_analysis.h"
 #include "query/plan/series_order.h"
+#include "query/plan/shared_time_keys.h"
 #include "query/plan/sort_ties.h"
 #include "query/plan/window_join_gaps.h"
 #include "query/plan/window_join_prevailing.h"
@@ -38,7 +38,7 @@
 #include "query/scan/table_scan.h"
 #include "query/series/nan_quantiles.h"
 #include "query/sums/exact_aggregates.h"
-#include "query/types/time/bound_casts.h"
+#include "query/types/row_lists.h"
 
 namespace lacuna::query {
 namespace {
@@ -182,16 +182,15 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   // It wraps grouping keys in functions through which a join's keys could no longer prune.
   duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
       duck::OptimizerType::COMPRESSED_MATERIALIZATION);
-  RegisterFarTimeCheck(database);
   duck::OptimizerExtension extension;
   extension.pre_optimize_function = [](duck::OptimizerExtensionInput& input,
                                        duck::unique_ptr<duck::LogicalOperator>& plan) {
     CheckPlanRepeats(input.context, *plan);
     CollateCounts(input.context, *plan);
     NoteDependence(input.context, DependenceOf(*plan));
-    MendTimeCasts(input.context, *plan);
+    CompareRowsByFields(input.context, *plan);
+    ShareTimeKeysOfAsofJoins(input.context, *plan);
     ApplyTolerancesAfterAsofJoins(input.optimizer.binder, plan);
-    ForbidFarTimesAsValues(input.optimizer.binder, plan);
     InlinePlainCtes(*plan);
     WeighJoinedScans(input.context, *plan);
     GuardFilteredArguments(*plan);
@@ -209,6 +208,7 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
   };
   extension.optimize_function = [](duck::OptimizerExtensionInput& input,
                                    duck::unique_ptr<duck::LogicalOperator>& plan) {
+    ShareTimeKeysOfBands(input.context, *plan);
     RestorePrevailingJoins(*plan);
     LetQuantilesTakeNan(*plan);
     RoundAggregatesOnce(*plan);

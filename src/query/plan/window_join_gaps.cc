@@ -32,6 +32,12 @@ const duck::Expression* WithoutCastToDuration(const duck::Expression& gap) {
   return is_cast ? gap.Cast<duck::BoundCastExpression>().child.get() : &gap;
 }
 
+// A bound that far from a time could lie outside the years that nanoseconds hold.
+bool IsLong(format::Int128 nanos) {
+  constexpr int64_t kCenturyNanos = kDayNanos * 36'525;
+  return nanos > kCenturyNanos || nanos < -kCenturyNanos;
+}
+
 // In the units of `time`. In a difference, a day has 24 hours.
 std::optional<int64_t> LengthOf(duck::ClientContext& context, const LogicalType& time,
                                 const duck::Expression& limit) {
@@ -43,7 +49,7 @@ std::optional<int64_t> LengthOf(duck::ClientContext& context, const LogicalType&
   if (value->type() == DurationType()) {
     const auto nanos = value->GetValueUnsafe<int64_t>();
     const int64_t unit = in_micros ? kNanosPerMicro : 1;
-    return IsInfinite(nanos) || nanos % unit != 0 ? std::nullopt : std::optional(nanos / unit);
+    return IsLong(nanos) || nanos % unit != 0 ? std::nullopt : std::optional(nanos / unit);
   }
   if (!in_micros || value->type() != LogicalType::INTERVAL) {
     return std::nullopt;
@@ -51,7 +57,7 @@ std::optional<int64_t> LengthOf(duck::ClientContext& context, const LogicalType&
   const auto span = value->GetValue<duck::interval_t>();
   const format::Int128 micros =
       (format::Int128{span.days} * duck::Interval::MICROS_PER_DAY) + span.micros;
-  if (span.months != 0 || IsInfinite(Saturate(micros * kNanosPerMicro))) return std::nullopt;
+  if (span.months != 0 || IsLong(micros * kNanosPerMicro)) return std::nullopt;
   return static_cast<int64_t>(micros);
 }
 

@@ -6,6 +6,7 @@
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "query/plan/join_conditions.h"
+#include "query/plan/shared_time_keys.h"
 #include "query/prune/key_set.h"
 #include "query/series/functions.h"
 #include "query/types/bound_values.h"
@@ -128,6 +129,7 @@ void HidePrevailingJoins(RowOrder& order, Plan& plan) {
   // A join goes before those below it, whose rows it would otherwise order as an ASOF join's.
   if (HasMarker(*plan)) {
     if (plan->type != Type::LOGICAL_COMPARISON_JOIN) RefusePrevailing();
+    ShareTimeKeysOfBands(order.binder().context, *plan);
     Hide(order, plan->Cast<LogicalComparisonJoin>());
   }
   for (Plan& child : plan->children) HidePrevailingJoins(order, child);

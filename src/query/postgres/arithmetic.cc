@@ -5,7 +5,6 @@
 #include "duckdb/common/vector_operations/binary_executor.hpp"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
-#include "duckdb/planner/expression_iterator.hpp"
 #include "query/postgres/casts.h"
 #include "query/postgres/numeric.h"
 #include "query/postgres/spans.h"
@@ -55,36 +54,6 @@ void Widen(ClientContext& context, ExpressionPtr& value, const LogicalType& othe
   } else if (type.id() == LogicalTypeId::FLOAT && other != type) {
     value = PlainCast(context, std::move(value), LogicalType::DOUBLE);
   }
-}
-
-// A column may, since its source is not traced.
-bool MayHaveGuessedDays(const duck::Expression& span) {
-  const auto* call = dynamic_cast<const duck::BoundFunctionExpression*>(&span);
-  if (span.return_type.IsNumeric() || (call != nullptr && call->function.name == "__pg_in_days"))
-    return false;
-  bool may = span.return_type == DurationType();
-  bool is_leaf = true;
-  duck::ExpressionIterator::EnumerateChildren(span, [&](const duck::Expression& part) {
-    is_leaf = false;
-    may = may || MayHaveGuessedDays(part);
-  });
-  return may || (is_leaf && !span.IsFoldable());
-}
-
-void RefuseDaysInAZone(ClientContext& context, const LogicalType& time, ExpressionPtr& span) {
-  if (!IsSpan(span->return_type)) return;
-  if (time != LogicalType::TIMESTAMP_TZ && time != ZonedNanosType()) return;
-  if (context.GetClientProperties().time_zone.ends_with("UTC")) return;
-  const QueryState& query = QueryState::Of(context);
-  const bool is_nanos = span->return_type == DurationType();
-  if (is_nanos ? query.has_added_spans && !IsDifferenceOfTimes(*span)
-               : query.has_guessed_days && MayHaveGuessedDays(*span)) {
-    throw duck::NotImplementedException(
-        "a sum, difference or multiple of spans of nanoseconds does not keep its days apart, which "
-        "PostgreSQL adds by the calendar; cast the times to TIMESTAMPTZ before you subtract them, "
-        "or set TimeZone to UTC");
-  }
-  if (is_nanos) span = Call(context, "__pg_under_a_day", std::move(span));
 }
 
 ExpressionPtr Divide(ClientContext& context, const std::string& operation, ExpressionPtr left,
@@ -157,12 +126,6 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
   const LogicalType b = right->return_type;
   Widen(context, left, b);
   Widen(context, right, a);
-  if (a == LogicalType::INTERVAL && b == DurationType())
-    left = Call(context, "__pg_without_months", std::move(left));
-  if (b == LogicalType::INTERVAL && a == DurationType())
-    right = Call(context, "__pg_without_months", std::move(right));
-  RefuseDaysInAZone(context, a, right);
-  RefuseDaysInAZone(context, b, left);
   const bool scales = operation == "*" || operation == "/";
   if (operation == "*" && a.IsNumeric() && b == LogicalType::INTERVAL)
     return Call(context, "__pg_scaled*", std::move(right), std::move(left));
@@ -185,11 +148,6 @@ ExpressionPtr Arithmetic(ClientContext& context, const std::string& operation, E
     throw duck::NotImplementedException("%s %s %s needs over 38 digits; cast to a narrower type",
                                         a.ToString(), operation, b.ToString());
   }
-  if (IsSpan(a) && IsSpan(b) && result->return_type == DurationType())
-    QueryState::Of(context).has_added_spans = true;
-  // A whole part of a difference has the days that a cast gives it.
-  if (scales && result->return_type == DurationType() && !(operation == "/" && IsInteger(b)))
-    QueryState::Of(context).has_scaled_spans = true;
   if (a == LogicalType::DATE && b == a)
     return PlainCast(context, std::move(result), LogicalType::INTEGER);
   if (a == LogicalType::TIME && b == a)

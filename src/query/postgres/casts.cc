@@ -8,11 +8,10 @@
 #include "duckdb/common/exception/conversion_exception.hpp"
 #include "duckdb/common/type_visitor.hpp"
 #include "duckdb/common/vector_operations/unary_executor.hpp"
-#include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_constant_expression.hpp"
+#include "duckdb/planner/implicit_casts.hpp"
 #include "query/postgres/input.h"
 #include "query/postgres/numeric.h"
-#include "query/postgres/spans.h"
 #include "query/postgres/text_forms.h"
 #include "query/query_state.h"
 #include "query/types/exact_numbers.h"
@@ -177,7 +176,7 @@ duck::ScalarFunction Printer(const LogicalType& type) {
 }  // namespace
 
 ExpressionPtr PlainCast(ClientContext& context, ExpressionPtr value, const LogicalType& type) {
-  return duck::BoundCastExpression::AddCastToType(context, std::move(value), type);
+  return duck::CastValue(context, std::move(value), type, duck::ImplicitCasts::Use::WRITTEN);
 }
 
 ExpressionPtr CastAs(ClientContext& context, ExpressionPtr value, const LogicalType& type) {
@@ -185,12 +184,6 @@ ExpressionPtr CastAs(ClientContext& context, ExpressionPtr value, const LogicalT
   if (source == type) return PlainCast(context, std::move(value), type);
   if (source == LogicalType::VARCHAR) return FromText(context, std::move(value), type);
   if (type == LogicalType::VARCHAR) return ToText(context, std::move(value));
-  if (source == DurationType() && type == LogicalType::INTERVAL) {
-    if (IsDifferenceOfTimes(*value))
-      return Call(context, "__pg_in_days", PlainCast(context, std::move(value), type));
-    QueryState& query = QueryState::Of(context);
-    if (query.has_added_spans || query.has_scaled_spans) query.has_guessed_days = true;
-  }
   if (type.id() == LogicalTypeId::DECIMAL && source.IsFloating())
     return ToDecimal(context, std::move(value), type, /*rounds=*/true);
   // These two then differ from the casts that the binder adds by itself, which plan.h mends.

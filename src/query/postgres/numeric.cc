@@ -296,7 +296,6 @@ BindData BindTotal(duck::ClientContext& context, duck::AggregateFunction& functi
   } else if (input == LogicalType::DOUBLE) {
     function = is_sum ? FloatTotaller<false>() : FloatTotaller<true>();
   } else {
-    if (input == DurationType()) QueryState::Of(context).has_added_spans = true;
     return BindEngineAggregate(context, is_sum ? "sum" : "avg", function, arguments);
   }
   function.name = name;

@@ -1,24 +1,19 @@
 #include "query/postgres/plan.h"
 
-#include <algorithm>
 #include <functional>
 #include <utility>
-#include <vector>
 
-#include "duckdb/common/type_visitor.hpp"
 #include "duckdb/planner/expression/bound_cast_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/logical_operator_visitor.hpp"
-#include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_set_operation.hpp"
 #include "query/postgres/casts.h"
 #include "query/postgres/fences.h"
 #include "query/postgres/numeric.h"
+#include "query/types/cast_variants.h"
 #include "query/types/expressions.h"
-#include "query/types/file_types.h"
-#include "query/types/narrow_floats.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -45,13 +40,6 @@ BoundCastExpression* AsCast(duck::Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return nullptr;
   auto& cast = expression.Cast<BoundCastExpression>();
   return cast.try_cast ? nullptr : &cast;
-}
-
-// A REAL that meets an exact number is widened, so that 0.1::REAL is not 0.1.
-bool IsNarrowed(duck::Expression& side) {
-  const BoundCastExpression* cast = AsCast(side);
-  return cast != nullptr && cast->return_type == LogicalType::FLOAT &&
-         (IsInteger(cast->child->return_type) || IsNumeric(cast->child->return_type));
 }
 
 // Whether PostgreSQL would widen `target` where the engine cuts `source` down to it.
@@ -124,42 +112,6 @@ void NoteOffsetOfRange(duck::Expression& end, std::map<duck::idx_t, LogicalType>
   }
 }
 
-bool HasDuration(const LogicalType& type) {
-  return duck::TypeVisitor::Contains(
-      type, [](const LogicalType& part) { return part == DurationType(); });
-}
-
-bool MayHaveMonths(const duck::Value& spans) {
-  if (spans.IsNull()) return false;
-  if (spans.type() == LogicalType::INTERVAL) return duck::IntervalValue::Get(spans).months != 0;
-  return spans.type().id() != LogicalTypeId::LIST ||
-         std::ranges::any_of(duck::ListValue::GetChildren(spans), MayHaveMonths);
-}
-
-void KeepMonthsOutOfItems(duck::ClientContext& context, const duck::Expression& spans) {
-  if (!duck::TypeVisitor::Contains(spans.return_type, LogicalTypeId::INTERVAL)) return;
-  if (const auto read = ConstantValue(context, spans); read && !MayHaveMonths(*read)) return;
-  throw duck::NotImplementedException(
-      "beside nanoseconds a month in an array or a row would be 30 days; cast the other side's "
-      "items to INTERVAL");
-}
-
-// A month is 30 days only in a comparison, and not once it is a value that can be added.
-void KeepMonthsOut(duck::ClientContext& context, ExpressionPtr& value) {
-  BoundCastExpression* cast = AsCast(*value);
-  if (cast == nullptr || IsOfDefinition(*cast) || !HasDuration(cast->return_type)) return;
-  ExpressionPtr& span = cast->child;
-  if (cast->return_type != DurationType()) return KeepMonthsOutOfItems(context, *span);
-  if (IsUntyped(*span)) {
-    const auto read =
-        ConstantValue(context, *PlainCast(context, span->Copy(), LogicalType::INTERVAL));
-    if (read && !read->IsNull() && duck::IntervalValue::Get(*read).months != 0)
-      span = Constant(*read);
-  }
-  if (span->return_type != LogicalType::INTERVAL) return;
-  value = PlainCast(context, Call(context, "__pg_without_months", std::move(span)), DurationType());
-}
-
 void MendCast(duck::ClientContext& context, BoundCastExpression& cast, ExpressionPtr& place) {
   const LogicalType type = cast.return_type;
   if (type.id() == LogicalTypeId::DECIMAL &&
@@ -170,7 +122,11 @@ void MendCast(duck::ClientContext& context, BoundCastExpression& cast, Expressio
     arguments.push_back(Constant(duck::Value::BOOLEAN(false)));
     place = PlainCast(context, Call(context, "__pg_numeric", std::move(arguments)), type);
   } else if (IsUntyped(*cast.child)) {
+    const CastVariant variant = VariantOf(cast);
     place = PlainCast(context, CastAs(context, std::move(cast.child), type), type);
+    BoundCastExpression* respelled = AsCast(*place);
+    if (respelled != nullptr && variant != CastVariant::kPlain)
+      SetVariant(context, *respelled, variant);
   }
 }
 
@@ -202,39 +158,13 @@ void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan) {
   VisitOperators(plan, [&](duck::LogicalOperator& step) {
     CheckBranches(step);
     CheckRecursion(step);
-    if (step.type == duck::LogicalOperatorType::LOGICAL_PROJECTION ||
-        step.type == duck::LogicalOperatorType::LOGICAL_EXPRESSION_GET) {
-      duck::LogicalOperatorVisitor::EnumerateExpressions(
-          step, [&](ExpressionPtr* column) { KeepMonthsOut(context, *column); });
-    }
-    auto* join = dynamic_cast<duck::LogicalComparisonJoin*>(&step);
-    if (join == nullptr) return;
-    for (duck::JoinCondition& condition : join->conditions) {
-      if (!IsOfDefinition(*condition.left) && !IsOfDefinition(*condition.right))
-        CompareAsDoubles(context, {&condition.left, &condition.right}, IsNarrowed);
-    }
   });
   VisitExpressions(plan, [&](ExpressionPtr& expression) {
-    std::vector<ExpressionPtr*> parts;
-    duck::ExpressionIterator::EnumerateChildren(
-        *expression, [&](ExpressionPtr& part) { parts.push_back(&part); });
     if (expression->return_type.id() == LogicalTypeId::TIME_TZ) {
       throw duck::NotImplementedException(
           "TIME WITH TIME ZONE would lose its offset; use TIME, localtime or TIMESTAMPTZ");
     }
-    if (HasDuration(expression->return_type)) {
-      for (ExpressionPtr* part : parts) KeepMonthsOut(context, *part);
-    }
-    const ExpressionClass kind = expression->GetExpressionClass();
-    // PostgreSQL makes = of an IN with one item, and gives a longer list the column's type.
-    const bool is_short_in =
-        parts.size() == 2 &&
-        (expression->GetExpressionType() == duck::ExpressionType::COMPARE_IN ||
-         expression->GetExpressionType() == duck::ExpressionType::COMPARE_NOT_IN);
-    if (kind == ExpressionClass::BOUND_COMPARISON || kind == ExpressionClass::BOUND_BETWEEN ||
-        is_short_in) {
-      CompareAsDoubles(context, parts, IsNarrowed);
-    } else if (kind == ExpressionClass::BOUND_WINDOW) {
+    if (expression->GetExpressionClass() == ExpressionClass::BOUND_WINDOW) {
       CheckDefault(expression->Cast<duck::BoundWindowExpression>());
     } else if (BoundCastExpression* cast = AsCast(*expression)) {
       MendCast(context, *cast, expression);

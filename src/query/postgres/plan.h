@@ -11,7 +11,7 @@ namespace lacuna::query::postgres {
 // The type to which each piece of untyped text is cast, by the text's place in the SQL.
 std::map<duck::idx_t, duck::LogicalType> TypesOfUntyped(duck::LogicalOperator& plan);
 
-// Call it before the plan is optimized, and before MendTimeCasts.
+// Call it before the plan is optimized.
 void MendCasts(duck::ClientContext& context, duck::LogicalOperator& plan);
 // Makes the difference of two instants count days of 24 hours. An ASOF join no longer knows its
 // tolerance afterwards.

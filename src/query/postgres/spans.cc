@@ -4,10 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "duckdb/common/vector_operations/unary_executor.hpp"
-#include "duckdb/planner/expression/bound_function_expression.hpp"
-#include "query/types/file_types.h"
-
 namespace lacuna::query::postgres {
 namespace {
 
@@ -107,60 +103,20 @@ void RunPercentile(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& 
   if (rows.AllConstant()) result.SetVectorType(duck::VectorType::CONSTANT_VECTOR);
 }
 
-void RunInDays(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
-  duck::UnaryExecutor::Execute<interval_t, interval_t>(
-      rows.data[0], result, rows.size(), [](interval_t span) {
-        constexpr int64_t kDay = duck::Interval::MICROS_PER_DAY;
-        return interval_t{span.months, span.days + static_cast<int32_t>(span.micros / kDay),
-                          span.micros % kDay};
-      });
-}
-
-void RunWithoutMonths(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
-  duck::UnaryExecutor::Execute<interval_t, interval_t>(
-      rows.data[0], result, rows.size(), [](interval_t span) {
-        if (span.months == 0) return span;
-        throw duck::NotImplementedException(
-            "beside nanoseconds a month would be 30 days; cast the other side to INTERVAL");
-      });
-}
-
-void RunUnderADay(duck::DataChunk& rows, duck::ExpressionState&, duck::Vector& result) {
-  duck::UnaryExecutor::Execute<int64_t, int64_t>(
-      rows.data[0], result, rows.size(), [](int64_t nanos) {
-        if (nanos / duck::Interval::NANOS_PER_DAY == 0) return nanos;
-        throw duck::NotImplementedException(
-            "this span of nanoseconds does not keep its days apart, which PostgreSQL adds by the "
-            "calendar; cast it to INTERVAL, or set TimeZone to UTC");
-      });
-}
-
 }  // namespace
 
 interval_t Multiplied(interval_t span, double factor) { return Scaled<false>(span, factor); }
 interval_t Divided(interval_t span, double divisor) { return Scaled<true>(span, divisor); }
 
-bool IsDifferenceOfTimes(const duck::Expression& span) {
-  if (span.GetExpressionClass() != duck::ExpressionClass::BOUND_FUNCTION) return false;
-  const auto& call = span.Cast<duck::BoundFunctionExpression>();
-  if (call.function.name != "-" || call.children.size() != 2) return false;
-  const LogicalType& taken = call.children[1]->return_type;
-  return taken != DurationType() && taken != LogicalType::INTERVAL;
-}
-
 duck::AggregateFunction SumOfSpans() { return Totaller<false>(); }
 duck::AggregateFunction MeanOfSpans() { return Totaller<true>(); }
 
 void RegisterSpans(duck::ExtensionLoader& loader) {
-  const auto add = [&](duck::ScalarFunction function) {
-    function.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
-    loader.RegisterFunction(std::move(function));
-  };
   const LogicalType span = LogicalType::INTERVAL;
-  add({"__pg_percentile", {LogicalType::LIST(span), LogicalType::DOUBLE}, span, RunPercentile});
-  add({"__pg_in_days", {span}, span, RunInDays});
-  add({"__pg_without_months", {span}, span, RunWithoutMonths});
-  add({"__pg_under_a_day", {DurationType()}, DurationType(), RunUnderADay});
+  duck::ScalarFunction percentile("__pg_percentile", {LogicalType::LIST(span), LogicalType::DOUBLE},
+                                  span, RunPercentile);
+  percentile.errors = duck::FunctionErrors::CAN_THROW_RUNTIME_ERROR;
+  loader.RegisterFunction(std::move(percentile));
 }
 
 }  // namespace lacuna::query::postgres

@@ -6,11 +6,11 @@
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "query/postgres/checks.h"
 #include "query/postgres/input.h"
-#include "query/postgres/spans.h"
 #include "query/postgres/use.h"
 #include "query/postgres/zone_names.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
+#include "query/types/time/parts.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -45,14 +45,7 @@ ExpressionPtr YearOf(duck::ClientContext& context, ExpressionPtr time) {
 
 // A difference of nanoseconds has the fields that one of microseconds has.
 void GiveFieldsToDuration(Use& use) {
-  if (use.Type(1) != DurationType()) return;
-  if (!IsDifferenceOfTimes(*use.arguments[1])) {
-    throw duck::NotImplementedException(
-        "this span of nanoseconds does not keep its days apart, so its fields could differ from "
-        "PostgreSQL's; extract its epoch, or cast the times to TIMESTAMP or TIMESTAMPTZ before you "
-        "subtract them. Cast a stored span to INTERVAL");
-  }
-  use.arguments[1] = CastAs(use.context, use.Take(1), LogicalType::INTERVAL);
+  if (use.Type(1) == DurationType()) use.arguments[1] = Call(use.context, kInDays, use.Take(1));
 }
 
 }  // namespace
@@ -114,7 +107,7 @@ ExpressionPtr Truncation(Use& use) {
   const auto field = FieldOf(use);
   if (field == DatePartSpecifier::CENTURY || field == DatePartSpecifier::MILLENNIUM)
     throw duck::NotImplementedException("date_trunc to a century or a millennium");
-  GiveFieldsToDuration(use);
+  if (use.Type(1) == DurationType()) return use.Plain();
   if (use.Type(1).id() == LogicalTypeId::DATE) use.Cast(1, LogicalType::TIMESTAMP_TZ);
   if (field == DatePartSpecifier::DECADE && use.Type(1).id() != LogicalTypeId::INTERVAL) {
     ExpressionPtr year = InCommonEra(use.context, YearOf(use.context, CopyOf(*use.arguments[1])));

@@ -13,6 +13,7 @@
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "query/prune/monotone_rules.h"
 #include "query/types/bound_values.h"
+#include "query/types/cast_variants.h"
 #include "query/types/expressions.h"
 #include "query/types/file_types.h"
 #include "query/types/zone_shifts.h"
@@ -124,6 +125,9 @@ BoundsFunction CompileCast(duck::ClientContext& context, const duck::BoundCastEx
   if (!rule) return {};
   ExpressionPtr copy = cast.Copy();
   copy->Cast<duck::BoundCastExpression>().child = Reference(cast.child->return_type, 0);
+  // That variant does not keep the order of far times. The plain cast gives no bounds for them.
+  if (VariantOf(cast) == CastVariant::kEqualToNone)
+    SetVariant(context, copy->Cast<duck::BoundCastExpression>(), CastVariant::kPlain);
   BoundsFunction step = CompileStep(context, std::move(copy), *cast.child, *std::move(rule));
   if (!step || !cast.try_cast) return step;
   // It can fail between two ends that it converts, such as 0 and infinity.

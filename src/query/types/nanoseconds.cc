@@ -4,7 +4,8 @@
 #include "duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp"
 #include "duckdb/catalog/catalog_entry/schema_catalog_entry.hpp"
 #include "query/types/file_types.h"
-#include "query/types/time/bound_casts.h"
+#include "query/types/implicit_casts.h"
+#include "query/types/row_lists.h"
 #include "query/types/time/literals.h"
 #include "query/types/time/parts.h"
 
@@ -37,7 +38,8 @@ void RegisterNanoseconds(duck::DatabaseInstance& database) {
   RegisterTimeSeries(loader);
   RegisterTimeAggregates(loader);
   RegisterTimeQuantiles(loader);
-  RegisterUncutText(loader);
+  RegisterImplicitCasts(database);
+  RegisterRowLists(loader);
   KeepDigitsInQueryFunction(loader);
 }
 

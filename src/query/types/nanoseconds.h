@@ -10,8 +10,8 @@
 
 namespace lacuna::query {
 
-// Each query must also go through time/literals.h before it is bound, and through
-// time/bound_casts.h after.
+// Also registers the rules of implicit_casts.h, and the function of row_lists.h. Each query must go
+// through time/literals.h before it is bound.
 void RegisterNanoseconds(duck::DatabaseInstance& database);
 
 }  // namespace lacuna::query

@@ -1,6 +1,7 @@
 #include "query/types/row_lists.h"
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <map>
 #include <optional>
@@ -9,7 +10,11 @@
 #include <utility>
 #include <vector>
 
+#include "duckdb/function/drawn_once.hpp"
+#include "duckdb/function/lambda_functions.hpp"
 #include "duckdb/planner/expression/list.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "duckdb/planner/logical_operator_visitor.hpp"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -172,8 +177,6 @@ ExpressionPtr EqualsAny(duck::ClientContext& context, const Expressions& sides) 
   return AnyOf(std::move(matches));
 }
 
-}  // namespace
-
 bool IsRowInList(const duck::Expression& expression) {
   return (expression.GetExpressionType() == ExpressionType::COMPARE_IN ||
           expression.GetExpressionType() == ExpressionType::COMPARE_NOT_IN) &&
@@ -187,6 +190,40 @@ ExpressionPtr ComparedByFields(duck::ClientContext& context, const duck::Express
                                                                 duck::LogicalType::BOOLEAN);
   negated->children.push_back(std::move(in));
   return negated;
+}
+
+// Copies of the result give a row one value.
+ExpressionPtr DrawnOnce(duck::ClientContext& context, ExpressionPtr value) {
+  // The binder's own numbers count up from zero.
+  static std::atomic<uint64_t> number = UINT64_MAX;
+  Expressions arguments;
+  arguments.push_back(std::move(value));
+  arguments.push_back(Constant(duck::Value::UBIGINT(number--)));
+  arguments.push_back(Constant(duck::Value::UBIGINT(0)));
+  return Call(context, duck::DrawnOnce::NAME, std::move(arguments));
+}
+
+}  // namespace
+
+void CompareRowsByFields(duck::ClientContext& context, duck::LogicalOperator& plan) {
+  for (auto& input : plan.children) CompareRowsByFields(context, *input);
+  duck::LogicalOperatorVisitor::EnumerateExpressions(
+      plan, [&](ExpressionPtr* expression) { CompareRowsByFields(context, *expression); });
+}
+
+void CompareRowsByFields(duck::ClientContext& context, ExpressionPtr& expression) {
+  duck::ExpressionIterator::EnumerateChildren(
+      *expression, [&](ExpressionPtr& part) { CompareRowsByFields(context, part); });
+  if (expression->GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION) {
+    auto* lambda = dynamic_cast<duck::ListLambdaBindData*>(
+        expression->Cast<duck::BoundFunctionExpression>().bind_info.get());
+    if (lambda != nullptr && lambda->lambda_expr) CompareRowsByFields(context, lambda->lambda_expr);
+  }
+  if (!IsRowInList(*expression)) return;
+  for (ExpressionPtr& side : expression->Cast<duck::BoundOperatorExpression>().children) {
+    if (side->IsVolatile()) side = DrawnOnce(context, std::move(side));
+  }
+  expression = ComparedByFields(context, *expression);
 }
 
 void RegisterRowLists(duck::ExtensionLoader& loader) {

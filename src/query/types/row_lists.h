@@ -6,10 +6,10 @@
 
 namespace lacuna::query {
 
-// Whether it is an IN or a NOT IN of that kind.
-bool IsRowInList(const duck::Expression& expression);
-// The same test, but null wherever a null field leaves it unknown. It copies the row.
-ExpressionPtr ComparedByFields(duck::ClientContext& context, const duck::Expression& row_in_list);
+// Makes each IN and NOT IN of that kind null wherever a null field leaves it unknown. Call it
+// before the plan is optimized.
+void CompareRowsByFields(duck::ClientContext& context, duck::LogicalOperator& plan);
+void CompareRowsByFields(duck::ClientContext& context, ExpressionPtr& expression);
 
 void RegisterRowLists(duck::ExtensionLoader& loader);
 

@@ -405,12 +405,13 @@ CASES = {
     "try-keeps-its-input": [
         ("SELECT a FROM (VALUES (NULL, 1), (-2000000000, 2000000000)) t(a, b) WHERE TRY(a - b) IS NULL ORDER BY b", [None, "-2000000000"]),
     ],
-    "unrounded-steps": [
-        ("WITH RECURSIVE a AS (SELECT DATE '2020-01-01' AS x UNION ALL SELECT TIMESTAMP '2020-01-01 10:00') FROM a", Refused("first value to TIMESTAMP")),
+    "unrounded-casts": [
+        ("WITH RECURSIVE a AS (SELECT DATE '2020-01-01' AS x UNION ALL SELECT TIMESTAMP '2020-01-01 10:00') FROM a", Refused("first value, to TIMESTAMP")),
         ("WITH RECURSIVE a AS (SELECT DATE '2020-01-01' AS x UNION ALL SELECT x + INTERVAL 1 DAY FROM a WHERE day(x) < 2) FROM a", ["2020-01-01", "2020-01-02"]),
         ("WITH RECURSIVE r(x) AS (SELECT 100 UNION ALL SELECT x * 1.05 FROM r WHERE x < 115) FROM r", Refused("would be rounded")),
         ("WITH RECURSIVE r(x) AS (SELECT 4 UNION ALL SELECT x / 2 FROM r WHERE x > 1) FROM r", ["4", "2", "1"]),
         ("SELECT list_reduce([0.01, 0.02], (a, b) -> a * (1 + b))", Refused("would be rounded")),
+        ("SELECT list_reduce([0.1::FLOAT, 0.2], (a, b) -> a + b * 3)", Refused("would be rounded")),
         ("SELECT list_reduce([8, 2], (a, b) -> a / b)", ["4"]),
         ("SELECT lag(x, 1, 0.125) OVER () FROM (SELECT 1.5 AS x)", Refused("would be rounded")),
         ("SELECT lag(range, 1, (SELECT 0.5)) OVER () FROM range(2)", Refused("would be rounded")),

@@ -90,11 +90,11 @@ def test_a_join_on_rows_does_the_same(host):
         assert len(host.sql(f"SELECT sym FROM legs JOIN {keys} ON {on}").to_arrow()) == 2
 
 
-def test_a_nested_column_of_text_must_be_cast_to_meet_numbers(host):
-    texts = "fills::INT[]::VARCHAR[]"
-    with pytest.raises(lacuna.Error, match="cast one of them"):
-        count(host, f"fills = {texts}")
-    assert count(host, f"fills = {texts}::DOUBLE[]") == 1
+def test_a_nested_column_of_text_is_read_as_the_numbers_that_it_meets(host):
+    assert count(host, "fills = fills::INT[]::VARCHAR[]") == 1
+    assert count(host, "fills::INT[] = fills::INT[]::DOUBLE[]::VARCHAR[]") == 2
+    with pytest.raises(lacuna.Error, match="'97.5' has more places"):
+        count(host, "fills::INT[] = fills::VARCHAR[]")
 
 
 def test_a_deletion_spares_the_listed_rows(shared_cluster, tmp_path):

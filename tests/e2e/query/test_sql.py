@@ -297,7 +297,7 @@ def test_a_column_of_text_is_never_cut_to_an_interval_or_a_list_of_dates(shared_
     with pytest.raises(QueryFailed, match="has more places"):
         ask(shared_cluster.host, sql, params=[["1.0000001 s"]])
     sql = "SELECT p = [DATE '2027-01-05'] FROM (VALUES ('[2027-01-05 10:00:00]')) t(p)"
-    with pytest.raises(QueryFailed, match="cast it"):
+    with pytest.raises(QueryFailed, match="is finer than the DATE"):
         ask(shared_cluster.host, sql)
 
 

@@ -61,6 +61,7 @@ def mark_some(cluster, oracle, table, seed):
 
 def sampler(rng, oracle, table, rows):
     def sample(expression):
+        expression = for_plain_duckdb(expression) if "ratio" in expression else expression
         sql = f"FROM (SELECT {expression} v FROM {table} WHERE id = ?) SELECT v::VARCHAR, typeof(v)"
         text, kind = oracle.execute(sql, [rng.randrange(rows)]).fetchone()
         if text is None:

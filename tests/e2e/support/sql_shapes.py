@@ -249,7 +249,10 @@ def for_plain_duckdb(sql):
 
     It miscompares an interval whose fields differ in sign, and merges an hour that comes twice.
     It rounds a cast to seconds, and cuts a zone's hours by its offset in January.
+    It computes with a FLOAT and an exact number in 32 bits.
     """
+    sql = re.sub(r"\((ratio)( [-+*/%]+ [-\d.]+\))", r"(\1::DOUBLE\2", sql)
+    sql = re.sub(r"(\(7 [-/] ratio)\)", r"\1::DOUBLE)", sql)
     sql = re.sub(r"time_bucket(\(INTERVAL \d+ (HOUR|MINUTE), \w+, ')", r"bar_by_clock\1", sql)
     sql = sql.replace("millis AS TIMESTAMP_S", "date_trunc('second', millis) AS TIMESTAMP_S")
     sql = sql.replace("far_ts AS TIMESTAMP_S", "date_trunc('second', far_ts) AS TIMESTAMP_S")

@@ -20,18 +20,16 @@ using duck::ScalarFunction;
 using duck::Vector;
 using format::Int128;
 
-[[noreturn]] void ThrowTooLong() {
-  throw duck::OutOfRangeException(
-      "a DURATION holds at most 292 years; for more, cast the times to TIMESTAMPTZ or TIMESTAMP");
-}
-
 template <typename Number>
 int64_t Checked(Number nanos) {
-  if (!(nanos > -kInfiniteTime && nanos < kInfiniteTime)) ThrowTooLong();
+  if (!(nanos > -kInfiniteTime && nanos < kInfiniteTime))
+    throw duck::OutOfRangeException(kLongDurationMessage);
   return static_cast<int64_t>(nanos);
 }
 
 Int128 Finite(int64_t nanos) { return Checked(nanos); }
+
+int64_t Negated(int64_t nanos) { return IsInfinite(nanos) ? -nanos : Checked(-Int128{nanos}); }
 
 // A long double holds every 64-bit integer.
 long double Exact(int64_t nanos) { return static_cast<long double>(Checked(nanos)); }
@@ -138,7 +136,8 @@ duck::vector<ScalarFunction> Additions() {
   auto all = Sums<1>();
   all.push_back(Binary<duck::date_t, int64_t>(
       LogicalType::DATE, TimeNanosType(), LocalNanosType(), [](duck::date_t day, int64_t time) {
-        return Saturate((Int128{day.days} * kDayNanos) + time);
+        if (!duck::Date::IsFinite(day)) return day.days > 0 ? kInfiniteTime : -kInfiniteTime;
+        return NearTime((Int128{day.days} * kDayNanos) + time);
       }));
   all.push_back(Swapped(all.back()));
   return all;
@@ -146,7 +145,7 @@ duck::vector<ScalarFunction> Additions() {
 
 duck::vector<ScalarFunction> Subtractions() {
   auto all = Sums<-1>();
-  all.push_back(Unary(DurationType(), [](int64_t nanos) { return Saturate(-Int128{nanos}); }));
+  all.push_back(Unary(DurationType(), Negated));
   for (const LogicalType& time : {LocalNanosType(), ZonedNanosType(), TimeNanosType()}) {
     all.push_back(Binary<int64_t, int64_t>(
         time, time, DurationType(),
@@ -203,9 +202,8 @@ void RegisterTimeArithmetic(duck::ExtensionLoader& loader) {
   Add(loader, {"%", "mod"}, {Division<int64_t>(duration, duration, [](int64_t nanos, int64_t by) {
         return nanos % by;
       })});
-  Add(loader, {"abs", "@"}, {Unary(duration, [](int64_t nanos) {
-        return nanos < 0 ? Saturate(-Int128{nanos}) : nanos;
-      })});
+  Add(loader, {"abs", "@"},
+      {Unary(duration, [](int64_t nanos) { return nanos < 0 ? Negated(nanos) : nanos; })});
   ScalarFunction from_count =
       Unary(LogicalType::BIGINT, [](int64_t nanos) { return Checked(nanos); });
   from_count.name = "to_nanoseconds";

@@ -39,10 +39,58 @@ std::string_view View(const string_t& text) { return {text.GetData(), text.GetSi
 struct Staged : duck::BoundCastData {
   Staged(BoundCastInfo cast, const Zone* query_zone) : inner(std::move(cast)), zone(query_zone) {}
   duck::unique_ptr<BoundCastData> Copy() const override {
-    return duck::make_uniq<Staged>(inner.Copy(), zone);
+    auto copy = duck::make_uniq<Staged>(inner.Copy(), zone);
+    copy->variant = variant;
+    return copy;
   }
   BoundCastInfo inner;
   const Zone* zone;
+  CastVariant variant = CastVariant::kPlain;
+};
+
+// Gives each row's nanoseconds to the result of a cast, or deals with those that don't fit.
+class Fitter {
+ public:
+  Fitter(CastParameters& parameters, const char* message)
+      : parameters_(parameters),
+        variant_(parameters.cast_data->Cast<Staged>().variant),
+        message_(message) {}
+
+  int64_t Fit(format::Int128 nanos, duck::ValidityMask& valid, idx_t row) {
+    if (FitsNanos(nanos)) return static_cast<int64_t>(nanos);
+    switch (variant_) {
+      case CastVariant::kNextAbove:
+        return nanos > 0 ? kInfiniteTime : 1 - kInfiniteTime;
+      case CastVariant::kNextBelow:
+        return nanos > 0 ? kInfiniteTime - 1 : -kInfiniteTime;
+      case CastVariant::kEqualToNone:
+        return -kInfiniteTime - 1;
+      default:
+        return Fail(message_, valid, row);
+    }
+  }
+
+  int64_t Join(int64_t micros, int64_t digits, duck::ValidityMask& valid, idx_t row) {
+    if (IsInfinite(micros)) return micros;
+    return Fit((format::Int128{micros} * kNanosPerMicro) + digits, valid, row);
+  }
+
+  // Throws, except in TRY_CAST.
+  int64_t Fail(const std::string& message, duck::ValidityMask& valid, idx_t row) {
+    duck::HandleCastError::AssignError(message, parameters_);
+    all_fitted_ = false;
+    valid.SetInvalid(row);
+    return 0;
+  }
+
+  bool is_compared() const { return variant_ != CastVariant::kPlain; }
+  bool all_fitted() const { return all_fitted_; }
+
+ private:
+  CastParameters& parameters_;
+  CastVariant variant_;
+  const char* message_;
+  bool all_fitted_ = true;
 };
 
 bool CastInner(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
@@ -96,7 +144,7 @@ BoundCastInfo BindTextToLocal(BindCastInput& input, const LogicalType& source,
 }
 
 // `converted` is `source` as MicroType(result), less its last digits.
-void RestoreDigits(Vector& source, Vector& converted, Vector& result, idx_t count) {
+void RestoreDigits(Vector& source, Vector& converted, Vector& result, idx_t count, Fitter& fitter) {
   if (!IsNanos(result.GetType())) {
     BinaryExecutor::Execute<string_t, int64_t, string_t>(
         converted, source, result, count, [&](string_t text, int64_t nanos) {
@@ -105,15 +153,22 @@ void RestoreDigits(Vector& source, Vector& converted, Vector& result, idx_t coun
           return duck::StringVector::AddString(result, WithLastDigits(View(text), digits));
         });
   } else if (IsNanos(source.GetType())) {
-    JoinVectors(converted, source, result, count);
+    BinaryExecutor::ExecuteWithNulls<int64_t, int64_t, int64_t>(
+        converted, source, result, count,
+        [&](int64_t micros, int64_t nanos, duck::ValidityMask& valid, idx_t row) {
+          return fitter.Join(micros, LastDigits(nanos), valid, row);
+        });
   } else if (source.GetType().id() == LogicalTypeId::VARCHAR) {
-    BinaryExecutor::Execute<int64_t, string_t, int64_t>(
-        converted, source, result, count, [](int64_t micros, const string_t& text) {
-          return JoinDigits(micros, LastDigitsOfText(View(text)));
+    BinaryExecutor::ExecuteWithNulls<int64_t, string_t, int64_t>(
+        converted, source, result, count,
+        [&](int64_t micros, const string_t& text, duck::ValidityMask& valid, idx_t row) {
+          return fitter.Join(micros, LastDigitsOfText(View(text)), valid, row);
         });
   } else {
-    UnaryExecutor::Execute<int64_t, int64_t>(converted, result, count,
-                                             [](int64_t micros) { return JoinDigits(micros, 0); });
+    UnaryExecutor::ExecuteWithNulls<int64_t, int64_t>(
+        converted, result, count, [&](int64_t micros, duck::ValidityMask& valid, idx_t row) {
+          return fitter.Join(micros, 0, valid, row);
+        });
   }
 }
 
@@ -130,8 +185,9 @@ bool CastThroughMicros(Vector& source, Vector& result, idx_t count, CastParamete
   }
   Vector converted(MicroType(result.GetType()), count);
   const bool all_converted = CastInner(micros, converted, count, parameters);
-  RestoreDigits(source, converted, result, count);
-  return all_converted;
+  Fitter fitter(parameters, kFarTimeMessage);
+  RestoreDigits(source, converted, result, count, fitter);
+  return all_converted && fitter.all_fitted();
 }
 
 bool CastToDate(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
@@ -196,42 +252,65 @@ bool DurationToText(Vector& source, Vector& result, idx_t count, CastParameters&
   return true;
 }
 
+constexpr const char* kMonthsMessage =
+    "a DURATION is elapsed time, which a month or a year is not; write days, or cast the DURATION "
+    "to INTERVAL";
+
 bool TextToDuration(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
-  bool all_converted = true;
+  Fitter fitter(parameters, kLongDurationMessage);
   UnaryExecutor::ExecuteWithNulls<string_t, int64_t>(
-      source, result, count, [&](const string_t& text, duck::ValidityMask& valid, idx_t row) {
-        const auto nanos = ParseDuration(text.GetString());
-        if (nanos) return Saturate(*nanos);
-        duck::HandleCastError::AssignError(
-            "'" + text.GetString() + "' is not a duration, such as '1.5 ms' or '00:00:01'",
-            parameters);
-        all_converted = false;
-        valid.SetInvalid(row);
-        return int64_t{0};
+      source, result, count, [&](const string_t& given, duck::ValidityMask& valid, idx_t row) {
+        const std::string text = given.GetString();
+        const auto nanos = ParseDuration(text);
+        if (!nanos) {
+          return fitter.Fail("'" + text + "' is not a duration, such as '1.5 ms' or '00:00:01'",
+                             valid, row);
+        }
+        if (duck::StringUtil::Contains(duck::StringUtil::Lower(text), "infinity"))
+          return static_cast<int64_t>(*nanos);
+        if (!fitter.is_compared() && HasMonths(text))
+          return fitter.Fail(kMonthsMessage, valid, row);
+        return fitter.Fit(*nanos, valid, row);
       });
-  return all_converted;
+  return fitter.all_fitted();
 }
 
-bool DurationToInterval(Vector& source, Vector& result, idx_t count, CastParameters&) {
-  UnaryExecutor::Execute<int64_t, duck::interval_t>(source, result, count, [](int64_t nanos) {
-    return duck::interval_t{0, static_cast<int32_t>(nanos / kDayNanos),
-                            nanos % kDayNanos / kNanosPerMicro};
-  });
-  return true;
+// The result has no days, which would be added to a time by the calendar.
+bool DurationToInterval(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  Fitter fitter(parameters, kLongDurationMessage);
+  UnaryExecutor::ExecuteWithNulls<int64_t, duck::interval_t>(
+      source, result, count, [&](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
+        if (IsInfinite(nanos)) fitter.Fail("an INTERVAL can't be infinite", valid, row);
+        return duck::interval_t{0, 0, nanos / kNanosPerMicro};
+      });
+  return fitter.all_fitted();
 }
 
-bool IntervalToDuration(Vector& source, Vector& result, idx_t count, CastParameters&) {
-  UnaryExecutor::Execute<duck::interval_t, int64_t>(
-      source, result, count, [](const duck::interval_t& span) { return Saturate(NanosOf(span)); });
-  return true;
+bool IntervalToDuration(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  Fitter fitter(parameters, kLongDurationMessage);
+  UnaryExecutor::ExecuteWithNulls<duck::interval_t, int64_t>(
+      source, result, count,
+      [&](const duck::interval_t& span, duck::ValidityMask& valid, idx_t row) {
+        if (!fitter.is_compared() && span.months != 0)
+          return fitter.Fail(kMonthsMessage, valid, row);
+        return fitter.Fit(NanosOf(span), valid, row);
+      });
+  return fitter.all_fitted();
+}
+
+// For a cast that needs only a Fitter.
+BoundCastInfo Fitting(duck::cast_function_t function) {
+  return {function, duck::make_uniq<Staged>(duck::DefaultCasts::NopCast, nullptr)};
 }
 
 void RegisterDurationCasts(duck::ExtensionLoader& loader) {
   const LogicalType& duration = DurationType();
   loader.RegisterCastFunction(duration, LogicalType::VARCHAR, DurationToText);
-  loader.RegisterCastFunction(LogicalType::VARCHAR, duration, TextToDuration);
-  loader.RegisterCastFunction(duration, LogicalType::INTERVAL, DurationToInterval, kDownToMicros);
-  loader.RegisterCastFunction(LogicalType::INTERVAL, duration, IntervalToDuration, kUpToNanos);
+  loader.RegisterCastFunction(LogicalType::VARCHAR, duration, Fitting(TextToDuration));
+  loader.RegisterCastFunction(duration, LogicalType::INTERVAL, Fitting(DurationToInterval),
+                              kDownToMicros);
+  loader.RegisterCastFunction(LogicalType::INTERVAL, duration, Fitting(IntervalToDuration),
+                              kUpToNanos);
   loader.RegisterCastFunction(duration, LogicalType::BIGINT, duck::DefaultCasts::ReinterpretCast);
   // DuckDB's own casts would take a duration for the timestamp that lies under its alias.
   duck::vector<LogicalType> others = LogicalType::AllTypes();
@@ -261,6 +340,10 @@ void RegisterLiteralCosts(duck::ExtensionLoader& loader) {
 }
 
 }  // namespace
+
+void TakeFarTimes(BoundCastInfo& cast, CastVariant variant) {
+  if (auto* staged = dynamic_cast<Staged*>(cast.cast_data.get())) staged->variant = variant;
+}
 
 void RegisterTimeCasts(duck::ExtensionLoader& loader) {
   using Id = LogicalTypeId;

@@ -1,7 +1,6 @@
 // How a value of nanoseconds splits into microseconds and three more digits, and is joined again.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <limits>
@@ -51,18 +50,30 @@ inline int64_t FloorToMicros(int64_t nanos) {
   return IsInfinite(nanos) ? nanos : FloorDivide(nanos, kNanosPerMicro);
 }
 
-// Outside the years 1677 to 2262 the result is infinite, so `ts < DATE '9999-12-31'` is true.
-// plan/far_times.h keeps it out of values.
-inline int64_t Saturate(format::Int128 nanos) {
-  return static_cast<int64_t>(std::clamp<format::Int128>(nanos, -kInfiniteTime, kInfiniteTime));
+// Whether it is a finite time of the years 1677 to 2262, or a duration of up to 292 years.
+inline bool FitsNanos(format::Int128 nanos) {
+  return nanos > -kInfiniteTime && nanos < kInfiniteTime;
+}
+
+// For a result that does not fit.
+inline constexpr const char* kFarTimeMessage =
+    "a time that meets nanoseconds is outside the years 1677 to 2262; cast the nanoseconds to "
+    "TIMESTAMPTZ or TIMESTAMP, or write 'infinity' for an open end";
+inline constexpr const char* kLongDurationMessage =
+    "a DURATION holds at most 292 years; for more, cast the times to TIMESTAMPTZ or TIMESTAMP";
+
+// These three throw where a finite time would leave the years that nanoseconds hold.
+inline int64_t NearTime(format::Int128 nanos) {
+  if (!FitsNanos(nanos)) throw duck::OutOfRangeException(kFarTimeMessage);
+  return static_cast<int64_t>(nanos);
 }
 
 inline int64_t Shifted(int64_t time, format::Int128 by) {
-  return IsInfinite(time) ? time : Saturate(time + by);
+  return IsInfinite(time) ? time : NearTime(time + by);
 }
 
 inline int64_t JoinDigits(int64_t micros, int64_t digits) {
-  return Saturate((format::Int128{micros} * kNanosPerMicro) + digits);
+  return IsInfinite(micros) ? micros : NearTime((format::Int128{micros} * kNanosPerMicro) + digits);
 }
 
 // Each of `micros`, with the last digits of the same row of `nanos`.

@@ -85,13 +85,49 @@ void ClockField(DataChunk& in, ExpressionState& state, Vector& out) {
       });
 }
 
+// For the fields of a duration, which are those of a difference of microseconds: 30 hours have the
+// day 1 and the hour 6.
+void SplitIntoDays(DataChunk& in, ExpressionState& /*state*/, Vector& out) {
+  duck::UnaryExecutor::ExecuteWithNulls<int64_t, duck::interval_t>(
+      in.data[0], out, in.size(), [](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
+        if (IsInfinite(nanos)) valid.SetInvalid(row);
+        return duck::interval_t{0, static_cast<int32_t>(nanos / kDayNanos),
+                                nanos % kDayNanos / kNanosPerMicro};
+      });
+}
+
+// The duration is the last argument.
+ExpressionPtr BindFieldOfDuration(Input& input) {
+  input.children.back() = Call(input.context, kInDays, std::move(input.children.back()));
+  return Call(input.context, NameOf(input), std::move(input.children));
+}
+
+ExpressionPtr BindTruncatedDuration(Input& input) {
+  ExpressionPtr in_days = BindFieldOfDuration(input);
+  ExpressionPtr elapsed = CastTo(input, in_days, DurationType());
+  return CastTo(input, elapsed, LogicalType::INTERVAL);
+}
+
+void RegisterFieldsOfDurations(duck::ExtensionLoader& loader) {
+  const LogicalType& duration = DurationType();
+  const LogicalType text = LogicalType::VARCHAR;
+  loader.RegisterFunction(
+      ScalarFunction(kInDays, {duration}, LogicalType::INTERVAL, SplitIntoDays));
+  for (const char* name : {"day", "dayofmonth", "hour"})
+    loader.AddFunctionOverload(
+        Replaced(name, {duration}, LogicalType::BIGINT, BindFieldOfDuration));
+  for (const char* name : {"date_trunc", "datetrunc"}) {
+    loader.AddFunctionOverload(
+        Replaced(name, {text, duration}, LogicalType::INTERVAL, BindTruncatedDuration));
+  }
+}
+
 ExpressionPtr BindDatePart(Input& input) {
   const std::string part = PartOf(input);
   ExpressionPtr& time = input.children[1];
   if (part == "epoch") return Call(input.context, part, std::move(time));
   if (NamesNanoseconds(part)) return Call(input.context, "nanosecond", std::move(time));
-  // OnMicros would read a literal's text as an interval, which does not carry hours into days.
-  if (time->return_type == DurationType()) time = CastTo(input, time, LogicalType::INTERVAL);
+  if (time->return_type == DurationType()) return BindFieldOfDuration(input);
   if (time->return_type == ZonedNanosType() && WallClockFields().contains(part)) {
     return Call(input.context, part, std::move(time));
   }
@@ -115,8 +151,9 @@ void RegisterFields(duck::ExtensionLoader& loader) {
     for (const char* name : {"date_part", "datepart"}) {
       loader.AddFunctionOverload(
           Replaced(name, {LogicalType::VARCHAR, type}, LogicalType::BIGINT, BindDatePart));
-      loader.AddFunctionOverload(Replaced(name, {LogicalType::LIST(LogicalType::VARCHAR), type},
-                                          LogicalType::STRUCT({}), BindOnMicros));
+      loader.AddFunctionOverload(
+          Replaced(name, {LogicalType::LIST(LogicalType::VARCHAR), type}, LogicalType::STRUCT({}),
+                   type == DurationType() ? BindFieldOfDuration : BindOnMicros));
     }
   }
   const auto on_wall_clock = [](Input& input) {
@@ -165,13 +202,14 @@ void BucketByDuration(DataChunk& in, ExpressionState& /*state*/, Vector& out) {
   duck::TernaryExecutor::Execute<int64_t, int64_t, int64_t, int64_t>(
       in.data[0], in.data[1], in.ColumnCount() > 2 ? in.data[2] : usual, out, in.size(),
       [](int64_t width, int64_t nanos, int64_t origin) {
-        return IsInfinite(nanos) ? nanos : Saturate(BucketOf(width, nanos, origin));
+        return IsInfinite(nanos) ? nanos : NearTime(BucketOf(width, nanos, origin));
       });
 }
 
 // Only for a constant width without months. Neighbouring rows mostly share their bucket.
 void BucketByInterval(DataChunk& in, ExpressionState& /*state*/, Vector& out) {
-  const int64_t width = Saturate(NanosOf(duck::IntervalValue::Get(in.data[0].GetValue(0))));
+  const auto width =
+      static_cast<int64_t>(NanosOf(duck::IntervalValue::Get(in.data[0].GetValue(0))));
   int64_t first = 0;
   int64_t end = 0;
   int64_t micros = 0;
@@ -179,8 +217,8 @@ void BucketByInterval(DataChunk& in, ExpressionState& /*state*/, Vector& out) {
     if (nanos > first && nanos < end) return micros;
     if (IsInfinite(nanos)) return nanos;
     const Int128 start = BucketOf(width, nanos, kBucketOrigin);
-    first = Saturate(start - 1);
-    end = Saturate(start + width);
+    first = static_cast<int64_t>(std::max<Int128>(start - 1, -kInfiniteTime));
+    end = static_cast<int64_t>(std::min<Int128>(start + width, kInfiniteTime));
     return micros = static_cast<int64_t>(start / kNanosPerMicro);
   });
 }
@@ -188,7 +226,7 @@ void BucketByInterval(DataChunk& in, ExpressionState& /*state*/, Vector& out) {
 ExpressionPtr BindBucketByInterval(Input& input) {
   const auto width = ConstantValue(input.context, *input.children[0]);
   const bool plain = width && duck::IntervalValue::Get(*width).months == 0 &&
-                     !IsInfinite(Saturate(NanosOf(duck::IntervalValue::Get(*width))));
+                     FitsNanos(NanosOf(duck::IntervalValue::Get(*width)));
   return plain ? nullptr : OnMicros("time_bucket", input);
 }
 
@@ -316,6 +354,7 @@ void RegisterDistances(duck::ExtensionLoader& loader, const LogicalType& time) {
 
 void RegisterTimeFunctions(duck::ExtensionLoader& loader) {
   RegisterFields(loader);
+  RegisterFieldsOfDurations(loader);
   RegisterDistances(loader, TimeNanosType());
   for (const LogicalType& time : NanoTimestampTypes()) {
     RegisterBuckets(loader, time);

@@ -104,9 +104,9 @@ ExpressionPtr OnMicros(const std::string& name, duck::FunctionBindExpressionInpu
 
 bool HasFarConstant(const duck::FunctionBindExpressionInput& input) {
   return std::ranges::any_of(input.children, [&](const ExpressionPtr& argument) {
-    if (!IsNanos(argument->return_type)) return false;
+    if (!IsNanos(argument->return_type) || !argument->IsFoldable()) return false;
     const auto value = ConstantValue(input.context, *argument);
-    return value && !value->IsNull() && IsInfinite(value->GetValueUnsafe<int64_t>());
+    return !value || (!value->IsNull() && IsInfinite(value->GetValueUnsafe<int64_t>()));
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "duckdb/main/extension/extension_loader.hpp"
 #include "query/duck.h"
+#include "query/types/cast_variants.h"
 #include "query/types/time/zone.h"
 
 namespace lacuna::query {
@@ -17,6 +18,14 @@ void RegisterTimeFormats(duck::ExtensionLoader& loader);
 void RegisterTimeSeries(duck::ExtensionLoader& loader);
 void RegisterTimeAggregates(duck::ExtensionLoader& loader);
 void RegisterTimeQuantiles(duck::ExtensionLoader& loader);
+
+// Makes a plain cast to nanoseconds take far times as `variant` says. Any other cast stays as it
+// is.
+void TakeFarTimes(duck::BoundCastInfo& cast, CastVariant variant);
+
+// The function that makes an INTERVAL of a DURATION, with each 24 hours as a day. It is only for
+// reading fields, since such a day would be added by the calendar.
+inline constexpr const char* kInDays = "__in_days";
 
 // The query's zone, or UTC where DuckDB casts outside any query.
 const Zone& ZoneOf(duck::optional_ptr<duck::ClientContext> context);

@@ -37,7 +37,7 @@ int64_t Quantile(const Ranked& at, size_t count, long double fraction) {
   const int64_t high = at(below + 1);
   if (IsInfinite(high)) return high;
   const auto gap = static_cast<long double>(Int128{high} - low);
-  return Saturate(low + static_cast<Int128>(std::ceil((gap * (place - below)) - 0.5L)));
+  return NearTime(low + static_cast<Int128>(std::ceil((gap * (place - below)) - 0.5L)));
 }
 
 // The values nearest the median are neighbours in rank, so a search finds each distance.
@@ -53,7 +53,10 @@ int64_t MedianDeviation(const Ranked& at, size_t count) {
         last = middle;
       }
     }
-    return Saturate(std::max(median - at(first), at(first + rank) - median));
+    if (IsInfinite(at(first)) || IsInfinite(at(first + rank))) return kInfiniteTime;
+    const Int128 farthest = std::max(median - at(first), at(first + rank) - median);
+    if (!FitsNanos(farthest)) throw duck::OutOfRangeException(kLongDurationMessage);
+    return static_cast<int64_t>(farthest);
   };
   return Quantile(distance, count, 0.5L);
 }

@@ -72,7 +72,7 @@ void ByDuration(DataChunk& in, duck::ExpressionState& /*state*/, Vector& out) {
           throw duck::InvalidInputException("a series can have at most 2^32 times");
         }
         return AppendSeries(out, static_cast<idx_t>(length), stop, kInclusive,
-                            [&](idx_t i) { return Saturate(start + (Int128{step} * i)); });
+                            [&](idx_t i) { return NearTime(start + (Int128{step} * i)); });
       });
 }
 

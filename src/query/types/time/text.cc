@@ -139,16 +139,20 @@ std::optional<Int128> ParseDuration(const std::string& text) {
   return rest.empty() ? sum : -sum;
 }
 
+bool HasMonths(const std::string& text) {
+  duck::interval_t interval{};
+  std::string error;
+  return Interval::FromCString(text.data(), text.size(), interval, &error, false) &&
+         interval.months != 0;
+}
+
 std::string DurationText(int64_t nanos) {
   if (IsInfinite(nanos)) return nanos > 0 ? "infinity" : "-infinity";
-  const int64_t days = nanos / kDayNanos;
-  const int64_t rest = std::abs(nanos % kDayNanos);
-  std::string text;
-  if (days != 0) text = std::format("{} day{}", days, std::abs(days) == 1 ? "" : "s");
-  if (days != 0 && rest == 0) return text;
-  const std::string clock = duck::Time::ToString(duck::dtime_t(rest / kNanosPerMicro));
-  return std::format("{}{}{}{}", text, days != 0 ? " " : "", nanos < 0 ? "-" : "",
-                     LastDigits(rest) == 0 ? clock : WithLastDigits(clock, LastDigits(rest)));
+  const int64_t hours = std::abs(nanos / kHourNanos);
+  const int64_t rest = std::abs(nanos % kHourNanos);
+  std::string clock = duck::Time::ToString(duck::dtime_t(rest / kNanosPerMicro));
+  if (LastDigits(rest) != 0) clock = WithLastDigits(clock, LastDigits(rest));
+  return std::format("{}{:02}{}", nanos < 0 ? "-" : "", hours, clock.substr(clock.find(':')));
 }
 
 Int128 NanosOf(const duck::interval_t& interval) {

@@ -26,7 +26,10 @@ std::optional<std::string> OnWallClock(std::string_view text, const Zone& zone);
 
 // Reads all that an INTERVAL does, and nanoseconds. A month is 30 days.
 std::optional<format::Int128> ParseDuration(const std::string& text);
-// As an INTERVAL is written.
+// Whether `text` is an INTERVAL with months or years.
+bool HasMonths(const std::string& text);
+// As an INTERVAL of hours is written, such as 30:00:00. It has no days, which a reader would add to
+// a time by the calendar.
 std::string DurationText(int64_t nanos);
 // The length by which DuckDB compares intervals.
 format::Int128 NanosOf(const duck::interval_t& interval);

@@ -1,4 +1,4 @@
-#include "query/types/nested_text.h"
+#include "query/types/nested_parts.h"
 
 #include <algorithm>
 #include <deque>
@@ -18,16 +18,6 @@ using duck::StructType;
 using Types = std::vector<LogicalType>;
 
 bool IsStruct(const LogicalType& type) { return type.id() == LogicalTypeId::STRUCT; }
-
-// All the items of a list are one part.
-Types PartsOf(const LogicalType& type) {
-  if (type.InternalType() == duck::PhysicalType::LIST) return {duck::ListType::GetChildType(type)};
-  if (type.id() == LogicalTypeId::ARRAY) return {duck::ArrayType::GetChildType(type)};
-  Types parts;
-  for (size_t i = 0; IsStruct(type) && i < StructType::GetChildCount(type); ++i)
-    parts.push_back(StructType::GetChildType(type, i));
-  return parts;
-}
 
 LogicalType WithParts(const LogicalType& type, const Types& parts) {
   if (type.id() == LogicalTypeId::MAP) return LogicalType::MAP(parts[0]);
@@ -49,24 +39,6 @@ size_t PlaceIn(const LogicalType& whole, const LogicalType& type, size_t i) {
   return std::ranges::find_if(fields, is_namesake) - fields.begin();
 }
 
-// The fields or items of a value that is written out or is a parameter. They are taken from it.
-duck::vector<ExpressionPtr> TakeApart(duck::Expression& side) {
-  duck::vector<ExpressionPtr> pieces;
-  if (side.GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION) {
-    auto& call = side.Cast<duck::BoundFunctionExpression>();
-    const std::string& name = call.function.name;
-    if (name == "row" || name == "struct_pack" || name == "list_value") pieces.swap(call.children);
-  } else if (side.GetExpressionClass() == duck::ExpressionClass::BOUND_CONSTANT) {
-    const duck::Value& value = side.Cast<duck::BoundConstantExpression>().value;
-    const bool is_list = value.type().id() == LogicalTypeId::LIST;
-    if (value.IsNull() || !(is_list || IsStruct(value.type()))) return pieces;
-    for (const duck::Value& piece :
-         is_list ? duck::ListValue::GetChildren(value) : duck::StructValue::GetChildren(value))
-      pieces.push_back(Constant(piece));
-  }
-  return pieces;
-}
-
 ExpressionPtr PutTogether(duck::ClientContext& context, const LogicalType& like,
                           duck::vector<ExpressionPtr> pieces) {
   for (size_t i = 0; HasNames(like) && i < pieces.size(); ++i)
@@ -75,19 +47,26 @@ ExpressionPtr PutTogether(duck::ClientContext& context, const LogicalType& like,
   return Call(context, HasNames(like) ? "struct_pack" : "row", std::move(pieces));
 }
 
-void CastToOneType(duck::ClientContext& context, const ComparedSides& sides) {
+LogicalType CommonType(duck::ClientContext& context, const ComparedSides& sides) {
   LogicalType type = duck::ExpressionBinder::GetExpressionReturnType(**sides[0]);
   for (const ExpressionPtr* side : std::span(sides).subspan(1)) {
     type = duck::BoundComparisonExpression::BindComparison(
         context, type, duck::ExpressionBinder::GetExpressionReturnType(**side),
         duck::ExpressionType::COMPARE_EQUAL);
   }
-  type = LogicalType::NormalizeType(type);
-  for (ExpressionPtr* side : sides)
-    *side = duck::BoundCastExpression::AddCastToType(context, std::move(*side), type);
+  return LogicalType::NormalizeType(type);
 }
 
 }  // namespace
+
+Types PartsOf(const LogicalType& type) {
+  if (type.InternalType() == duck::PhysicalType::LIST) return {duck::ListType::GetChildType(type)};
+  if (type.id() == LogicalTypeId::ARRAY) return {duck::ArrayType::GetChildType(type)};
+  Types parts;
+  for (size_t i = 0; IsStruct(type) && i < StructType::GetChildCount(type); ++i)
+    parts.push_back(StructType::GetChildType(type, i));
+  return parts;
+}
 
 bool SpellsOutAPart(const LogicalType& from, const LogicalType& to) {
   const Types old_parts = PartsOf(from);
@@ -106,8 +85,29 @@ bool SpellsOutAPart(const LogicalType& from, const LogicalType& to) {
   return false;
 }
 
-void BindByParts(duck::ClientContext& context, const ComparedSides& sides, const LogicalType& whole,
-                 const std::function<void(const ComparedSides&)>& mend) {
+duck::vector<ExpressionPtr> TakeApart(duck::ClientContext& context, duck::Expression& value) {
+  duck::vector<ExpressionPtr> pieces;
+  if (value.GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION) {
+    auto& call = value.Cast<duck::BoundFunctionExpression>();
+    const std::string& name = call.function.name;
+    if (name == "row" || name == "struct_pack" || name == "list_value") pieces.swap(call.children);
+    if (!pieces.empty()) return pieces;
+  }
+  const bool is_list = value.return_type.id() == LogicalTypeId::LIST;
+  const auto constant =
+      is_list || IsStruct(value.return_type) ? ConstantValue(context, value) : std::nullopt;
+  if (!constant || constant->IsNull()) return pieces;
+  for (const duck::Value& piece : is_list ? duck::ListValue::GetChildren(*constant)
+                                          : duck::StructValue::GetChildren(*constant)) {
+    pieces.push_back(Constant(piece));
+    pieces.back()->SetQueryLocation(value.GetQueryLocation());
+  }
+  return pieces;
+}
+
+LogicalType CastParts(
+    duck::ClientContext& context, const ComparedSides& sides, const LogicalType& whole,
+    const std::function<LogicalType(const ComparedSides&, const LogicalType&)>& compare) {
   const auto refuse = [&](const LogicalType& type) {
     throw duck::BinderException(
         "a %s is compared with a value whose parts have other types; cast one of them",
@@ -124,25 +124,19 @@ void BindByParts(duck::ClientContext& context, const ComparedSides& sides, const
       if (place >= parts.size()) refuse(type);
       parts[place].push_back(&piece);
     };
-    auto& own = pieces.emplace_back(TakeApart(**side));
+    auto& own = pieces.emplace_back(TakeApart(context, **side));
     for (size_t i = 0; i < own.size(); ++i) add(i, own[i]);
     for (size_t i = 0; const LogicalType& part : own.empty() ? PartsOf(type) : Types())
       add(i++, stand_ins.emplace_back(Reference(part, 0)));
   }
   for (size_t i = 0; i < parts.size(); ++i) {
-    if (parts[i].empty()) continue;
-    CastToOneType(context, parts[i]);
-    mend(parts[i]);
-    types[i] = (*parts[i][0])->return_type;
+    if (!parts[i].empty()) types[i] = compare(parts[i], CommonType(context, parts[i]));
   }
-  const LogicalType common = WithParts(whole, types);
   for (size_t i = 0; i < sides.size(); ++i) {
     ExpressionPtr& side = *sides[i];
     if (!pieces[i].empty()) side = PutTogether(context, side->return_type, std::move(pieces[i]));
-    // Nothing would guard its text from being rounded.
-    if (SpellsOutAPart(common, side->return_type)) refuse(side->return_type);
-    side = duck::BoundCastExpression::AddCastToType(context, std::move(side), common);
   }
+  return WithParts(whole, types);
 }
 
 }  // namespace lacuna::query

@@ -1,0 +1,76 @@
+# Implicit casts
+
+## The problem
+
+DuckDB's binder gives values of two types one type, and its cast may round, cut or overflow. Release 0.5.0 let it do so,
+and then walked the plan to find those casts and mend them. It knew an added cast from a written one by its place in the
+SQL text, and it traced far times up the plan from constants and tables' bounds. Each such walk missed some places:
+
+- `sum(size * px)` with a `FLOAT` gave 143121370 for 143121368, since the walk looked only at comparisons and `CASE`.
+- The decimal 612345.01 equalled the `FLOAT` 612345.0.
+- A time after 2262 became infinity in a lambda, a recursive step, a nested value, text and a client's own table. Any two
+  such times were equal, and so were any two before 1677.
+- `coalesce(size, '1.5')` gave 2.
+
+The PostgreSQL port had three more guards, which guessed from flags of the whole query whether a span of nanoseconds had
+been given days that PostgreSQL would not have given it. They missed text, series, percentiles and recursion.
+
+## Options
+
+Only the last of each table was built. The others were settled by reading the engine.
+
+| Where the rule lives | Trouble |
+|---|---|
+| More cases in the walk | It must know every place in which a cast can stand, and does not fail when it misses one |
+| `DOUBLE` overloads of the operators | `px * '2'` becomes ambiguous, and comparisons have no overloads |
+| Costs of casts | The binder's common types ignore the costs that are registered |
+| **The binder calls our rules where it adds a cast** | A patch of 14 source files, which replaces the one for recursive steps and defaults |
+
+| How a cast is checked | Trouble |
+|---|---|
+| A function around it, as before | Pruning, join keys and reuse must each learn to look through the function. Nested values need their own walk. |
+| Another function pointer in the cast | The engine copies a CTE by serializing it, which binds the plain cast again. It also takes the two for equal. |
+| **A variant number that is serialized and compared** | Five more lines of patch. The engine's own casts of lists and structs carry the check to their parts. |
+
+| A far time beside nanoseconds | Trouble |
+|---|---|
+| Always fail, as plain DuckDB does | `ts < valid_to` and `ts < DATE '9999-12-31'` are everyday filters |
+| Infinity, but only in a comparison | The year 9999 would equal an open end that is written `'infinity'` |
+| The last finite nanosecond | Wrong for a stored value of just that nanosecond |
+| Compare in 128 bits | Exact, but the keys of joins could no longer prune or merge |
+| **The next value above or below, by the comparison** | One column has two casts in `BETWEEN`, which a window join must share |
+
+`ts < far` holds just where `ts` is below the next value above `far`, and `ts <= far` where it is at most the next value
+below. For `=` the result is the least 64-bit integer, which is no time. Only one side of a comparison gets such a cast, so
+two far times never meet. An ASOF join sorts by its time, where two far times would tie, so it gets the plain cast and
+fails. A window join gets the plain cast too, unless the table's bounds show far times. It is then an ordinary join.
+
+## A constant beside a FLOAT
+
+PostgreSQL compares in 64 bits, so `px = 0.1` finds nothing. DuckDB rounds the constant, so `px = 612345.01` finds
+612345.0. The first breaks filters that work today, and the second is a wrong row. So a constant stands for the nearest
+`FLOAT` only if that `FLOAT`, printed to as many places, is the constant. Any other is compared in 64 bits, and both prune.
+
+## What stays rounded
+
+These give the same answer in PostgreSQL and in plain DuckDB, so they are the language's meaning, and
+[the manual](../docs/sql.md#where-two-types-meet) states them: any number or text that meets a `DOUBLE`, a decimal or a
+constant that shares a `coalesce` or the like with a `FLOAT`, text that meets a `FLOAT`, and arithmetic on two `FLOAT`s.
+Tests run each on both of those engines.
+
+The port's places after the point and its spelling of JSON change no value. A column has one scale, so 1.5 beside 1.25
+is sent as 1.50, and SQL leaves the scale of a quotient open. [The port's page](../docs/postgres.md) states both.
+
+## Durations
+
+PostgreSQL makes days of a difference of times, and adds days by the calendar. A `DURATION` is one count of nanoseconds,
+so it can't know which of its hours PostgreSQL would call days. It is now elapsed time in both dialects: its cast to
+`INTERVAL` and its text have only hours, and months fail in the cast to it. No guard is then needed.
+
+The first design sent the fields through that cast too, which would have turned `extract(day FROM b - a)` into 0 without
+a word. So fields alone still count each 24 hours as a day. They are numbers, and can't be added to a time by mistake.
+
+## What it costs
+
+`coalesce(lead(ts) OVER w, '9999-12-31')` on nanoseconds now fails even where its result is only compared, and the message
+says to write `'infinity'`. A product of a `FLOAT` and an integer is a `DOUBLE`, also in the result's schema.
