@@ -108,6 +108,7 @@ class RunningHost final : public Host {
     options.tier.tls->RememberRevocationsIn(options.data);
     known_origins_.emplace(file_system, options.data, options.tier.seeds);
     options.tier.configured_seeds = std::exchange(options.tier.seeds, known_origins_->Recall());
+    options.tier.known_tiers = options.data / "known_tiers";
     tier_.emplace(options.tier);
     drop_watch_.emplace(*mirror_, *tier_, options.tier.tls);
     heartbeat_.emplace(
