@@ -4,6 +4,7 @@
 
 #include "net/census_wire.h"
 #include "net/chain_wire.h"
+#include "net/leftovers_wire.h"
 #include "net/outcome.h"
 #include "net/preview.h"
 #include "net/revocation_feed.h"
@@ -21,6 +22,7 @@
 #include "origin/server/batch_calls.h"
 #include "origin/server/catalog_calls.h"
 #include "origin/server/census.h"
+#include "origin/server/leftovers.h"
 #include "origin/server/old_clients.h"
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
@@ -441,6 +443,9 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   if (path == kStagesPath) {
     return InTurn(exchange, reports_, [this](auto body) { return ReportStages(core_, body); });
   }
+  if (path == kOwnStagesPath) {
+    return InTurn(exchange, reports_, [this](auto body) { return AnswerOwnStages(core_, body); });
+  }
   if (path == kNewLinksPath) {
     return InTurn(exchange, searches_, [this](auto body) { return ReportNewLinks(core_, body); });
   }
@@ -486,6 +491,10 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   using Reply = Result<std::string>;
   const net::Identity& client = *exchange.peer();
   const std::string_view path = exchange.request().Path();
+  if (path.starts_with(net::kLeftoversPrefix)) {
+    return InTurn(exchange, searches_,
+                  std::bind_front(AnswerLeftovers, std::ref(core_), client, path));
+  }
   if (path.starts_with(net::kCensusPrefix)) {
     return InTurn(exchange, searches_,
                   std::bind_front(AnswerCensus, std::ref(core_), client, path));
