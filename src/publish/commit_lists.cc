@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "publish/command/publication.h"
+#include "publish/leftovers.h"
 
 namespace lacuna::publish {
 namespace {
@@ -73,6 +74,11 @@ Status CommitLists(net::Tier& tier, const CommitListsRequest& request, const Wor
   LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitOnce(asks, std::move(run), workspace));
   LACUNA_TRY(deliver(outcomes));
   for (size_t i = 0; i < outcomes.size(); ++i) Settle(tables[i], outcomes[i], workspace);
+  for (size_t i = 0; i < groups.size(); ++i) {
+    std::set<std::string> stages;
+    for (const GivenList& list : groups[i].lists) stages.insert(list.id);
+    std::ignore = EndStages(tables[i], std::move(stages));  // `lacuna erase` reports any that stay.
+  }
   return {};
 }
 

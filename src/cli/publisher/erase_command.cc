@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "cli/publisher/output.h"
 #include "publish/erase.h"
+#include "publish/leftovers.h"
 
 namespace lacuna::cli {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 struct EraseArguments : TableArguments {
   FileSelection selection;
   bool dry_run = false;
+  bool discards_staged = false;
 };
 
 Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
@@ -32,7 +34,9 @@ Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
           : std::format(
                 "erased {}; earlier versions keep them until `lacuna expire {}` takes those", work,
                 table.name()));
-  return PrintOutcome(session, done.outcome, arguments.json, counts);
+  LACUNA_TRY(PrintOutcome(session, done.outcome, arguments.json, counts));
+  if (arguments.discards_staged) LACUNA_TRY(publish::EndAllStages(table));
+  return publish::CheckNoLeftovers(table);
 }
 
 }  // namespace
@@ -45,6 +49,10 @@ void AddErase(CLI::App& app) {
       [arguments](PublisherSession& session) { return RunErase(session, *arguments); });
   AddFileFilterOptions(command, arguments->selection);
   command.add_flag("--dry-run", arguments->dry_run, "Only say what would be written again");
+  command
+      .add_flag("--discard-staged", arguments->discards_staged,
+                "Also free what staged lists and unfinished publishes of the table have uploaded")
+      ->excludes("--dry-run");
   AddJobsSetting(command, *arguments);
   AddTempDirSetting(command, *arguments);
   AddSortMemorySetting(command, *arguments);

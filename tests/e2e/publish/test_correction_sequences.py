@@ -173,7 +173,7 @@ class Books:
         self.run("compact", self.table, *self.random.choice(flags), *self.random.choice(sizes))
 
     def erase(self):
-        self.run("erase", self.table)
+        self.run("erase", self.table, "--discard-staged")  # Refused commands leave uploads.
 
     def rollback(self):
         token, self.rows, self.corrections = self.random.choice(self.history)

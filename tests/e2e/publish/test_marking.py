@@ -142,7 +142,8 @@ def test_a_replacement_from_before_the_marks_fails(cluster, table, tmp_path, the
     unmarked = stage("b", write(tmp_path / "1.parquet", x=[99]), "--replace=1.parquet")
     removal = stage("c", "--remove=2.parquet")
     mark(cluster, table, 3, 25)
-    cluster.run(then, table)
+    done = cluster.run(then, table, check=False)  # `erase` reports the lists' files afterwards.
+    assert done.stdout and done.returncode == (3 if then == "erase" else 0), done.stderr
     assert "file_replaced" in refusal(cluster, "commit", marked)
     for scope in ("--replace=0.parquet", "--replace-all"):
         assert "start again" in refusal(cluster, "publish", table, again, scope, "--based-on=1")

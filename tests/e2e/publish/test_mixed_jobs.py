@@ -89,7 +89,7 @@ class Month:
         self.apply(*self.staged.pop(self.random.randrange(len(self.staged))))
 
     def upkeep(self):
-        self.desk.run(self.random.choice(["compact @", "compact @", "erase @"]))
+        self.desk.run(self.random.choice(["compact @", "compact @", "erase @ --discard-staged"]))
 
     def rollback(self):
         token, rows = self.random.choice(self.history)

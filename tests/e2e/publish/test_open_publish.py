@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from harness.program import wait_until
 from harness.tier import blob_paths
 from support.publishing import write
 
@@ -44,12 +43,3 @@ def test_publishing_a_folder_again_mends_damage_that_nobody_has_met(cluster, tmp
     damage_files(cluster)
     cluster.publish("t", tmp_path / "lake", state)
     assert cluster.host.query("SELECT sum(x % 2) FROM t").get("rows") == [[9000]]
-
-
-@pytest.mark.xfail(strict=True, reason="a list's files stay leased for staging_grace after a drop")
-def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
-    file = write(tmp_path / "a.parquet", x=[1])
-    cluster.run("publish", "t", file, "--stage", tmp_path / "list")
-    cluster.run("commit", tmp_path / "list")
-    cluster.run("drop", "t", "--grace=0")
-    wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal", 5)

@@ -1,0 +1,46 @@
+# Where erased rows can stay
+
+## The problem
+
+After `erase`, `expire` and `backup --prune`, all with exit code 0, the rows' bytes could still be in four places.
+
+| Place | For how long | Now |
+|---|---|---|
+| A staged list's files, even once it was committed | 7 days | The commit ends the list's stage |
+| Other uploads that no commit took | 7 days | `erase` fails and counts them. `--discard-staged` frees them. |
+| Objects that this tier has borrowed, or has no record of | For good | `erase` fails and names them |
+| A backup of a dropped table | For good | `backup --prune-dropped TABLE` |
+
+A loss is worse than a leak. So each is deleted where that is provably safe, and is otherwise reported.
+
+## Staged files
+
+`publish --stage` and `commit` were two stages, and a commit ended only its own. A list's id is now its stage's name.
+
+| Option | Outcome |
+|---|---|
+| The commit's record names the lists' stages | Exact, but 2,000 lists would add 78 KB to one record in etcd |
+| An origin ends a stage once a version has all its files | It also ends a list that was staged to bring those files back after a drop |
+| `commit` asks the origins to end them, after it has printed its token | Chosen. It is the same as the lapse that came after 7 days, so the sweep's rules are unchanged. If the call is lost, `erase` reports the files. |
+
+Nothing shows whether an upload that no version has contains the erased rows. It may be the same file sorted in another way, or
+the output of a merger that died. So `erase` reports every staged file that the latest version lacks, once it has given
+running publishes 3 seconds to end. It does not discard them unasked, since tonight's list may be among them.
+
+## Objects
+
+One proposal was to give a folder one tier, delete borrowing, and sweep by listing. We kept borrowing and only list to report.
+
+- To a tier that has lost its disks and awaits its restore, every object looks like garbage, and the newest are in no backup.
+  A tier id in the folder does not help: the new tier must be told to take the folder over, and then it sweeps.
+- Without borrowing, a restore uploads everything again, and tiers that share a folder today would have to part first.
+- Sweeping only once `bucket_taken_over` is set fails too. That setting stays in a config, and so is there at the next disaster.
+
+One object was lost track of altogether. A folder that may be a copy forgot its objects, and borrowed them again from its stubs.
+If the bucket was down and the file was freed first, no record was left. The log now keeps each object under a loan that is never
+marked, until the real loan replaces it.
+
+## Backups
+
+`backup DIR TABLE --prune` could have meant "also if it is dropped". But that is a nightly job's command line, and a mistaken
+drop is what a backup is for. So it takes its own option, and the tier's word that the drop is final.

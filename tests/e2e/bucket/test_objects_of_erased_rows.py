@@ -1,0 +1,94 @@
+"""An object with erased rows goes, or `erase` fails and names it."""
+
+import datetime
+
+from harness.program import wait_until
+from support.buckets import bucket as bucket
+from support.buckets import copies, swap_keeper, wait_until_cold
+from support.buckets import s3_server as s3_server
+
+
+def take_over(cluster):
+    wait_until(lambda: not (cluster.origin.data / "bucket/moved").exists(), "the borrowing")
+    now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+    cluster.origin.restart(bucket_taken_over=now)
+
+
+def mark_and_erase(cluster):
+    cluster.publish("ticks", "--delete-where=x % 2 = 0", "--mark")
+    return cluster.run("erase", "ticks", check=False)
+
+
+def expire(cluster):
+    cluster.run("expire", "ticks", "--older-than=0", "--keep-last=1")
+
+
+def test_a_tiers_own_objects_go_with_their_versions(bucket, make_tier):
+    cluster, ticks = make_tier(3, **bucket.settings())
+    ticks.append(files=2)
+    wait_until_cold(cluster)
+    old = bucket.urls()
+    done = mark_and_erase(cluster)
+    assert done.returncode == 0, done.stderr
+    expire(cluster)
+    wait_until(lambda: not old & bucket.urls(), "the deletion")
+    cluster.run("erase", "ticks")
+
+
+def test_objects_from_before_an_upgrade_are_named_until_they_are_taken_over(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    [old] = bucket.urls()
+    cluster.origin.kill()
+    swap_keeper(cluster.origin)
+    cluster.origin.start()
+    done = mark_and_erase(cluster)
+    assert done.returncode == 3 and old in done.stderr and "bucket_taken_over" in done.stderr
+    take_over(cluster)
+    cluster.run("erase", "ticks")
+    expire(cluster)
+    wait_until(lambda: old not in bucket.urls(), "the deletion")
+
+
+def test_an_object_goes_though_its_file_was_freed_before_it_was_borrowed(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    cluster.origin.kill()
+    swap_keeper(cluster.origin)
+    bucket.gate.down = True
+    cluster.origin.start()
+    cluster.run("drop", "ticks", "--grace=0")
+    wait_until(lambda: not copies(cluster, "stub"), "the sweep")
+    bucket.gate.heal()
+    take_over(cluster)
+    wait_until(lambda: not bucket.urls(), "the deletion")
+
+
+def test_an_object_that_no_origin_knows_is_named_and_never_deleted(bucket, make_tier):
+    """It may be a lost tier's, and then the only copy of what no backup has."""
+    cluster, ticks = make_tier(1, **bucket.settings())
+    ticks.append()
+    wait_until_cold(cluster)
+    [orphan] = bucket.urls()
+    cluster.origin.destroy()
+    take_over(cluster)
+    ticks.append()
+    wait_until_cold(cluster)
+    [old] = bucket.urls() - {orphan}
+    done = mark_and_erase(cluster)
+    assert done.returncode == 3 and orphan in done.stderr and old not in done.stderr
+    expire(cluster)
+    wait_until(lambda: old not in bucket.urls(), "the deletion")
+    assert orphan in bucket.urls()
+    bucket.server.delete(orphan)
+    cluster.run("erase", "ticks")
+
+
+def test_erase_cannot_vouch_for_a_bucket_that_is_down(bucket, make_tier):
+    cluster, ticks = make_tier(1, **bucket.settings(data_budget="1G"))
+    ticks.append()
+    bucket.gate.down = True
+    done = mark_and_erase(cluster)
+    assert done.returncode == 3 and "bucket fails" in done.stderr

@@ -1,0 +1,132 @@
+"""Erased rows leave the origins and the backups, or a command fails and says where they are."""
+
+import pytest
+
+from harness.program import wait_until
+from harness.tier import blob_paths
+from support.publishing import listing, refusal, values, write
+from support.tiers import lose_tier
+
+SECRET = "a row that must go"
+
+
+def with_secret(path, **more):
+    """Parquet's default compression leaves so short a text as it is."""
+    return write(path, x=[1, 2], name=["stays", SECRET], **more)
+
+
+def holding_secret(folder):
+    def holds(path):
+        try:
+            return SECRET.encode() in path.read_bytes()
+        except FileNotFoundError:
+            return False
+
+    return [path for path in folder.rglob("*.file") if holds(path)]
+
+
+def on_origins(cluster):
+    return [path for origin in cluster.origins for path in holding_secret(origin.data)]
+
+
+def expire(cluster):
+    cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_rows_that_came_by_a_staged_list_go(make_cluster, tmp_path, origins):
+    cluster = make_cluster(origins=origins)
+    cluster.run("publish", "t", with_secret(tmp_path / "a.parquet"), "--stage", tmp_path / "list")
+    cluster.run("commit", tmp_path / "list")
+    cluster.publish("t", "--delete-where=x = 2", "--mark")
+    assert on_origins(cluster)
+    cluster.run("erase", "t")
+    expire(cluster)
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+    assert values(cluster, "t") == [1]
+
+
+def test_a_drop_frees_the_files_that_a_list_brought(cluster, tmp_path):
+    cluster.run("publish", "t", with_secret(tmp_path / "a.parquet"), "--stage", tmp_path / "list")
+    cluster.run("commit", tmp_path / "list")
+    cluster.run("drop", "t", "--grace=0")
+    wait_until(lambda: not blob_paths(cluster.origin, "*.file"), "the file's removal")
+
+
+def test_a_commit_leaves_the_files_of_other_lists(cluster, tmp_path):
+    for name in "ab":
+        file = write(tmp_path / f"{name}.parquet", x=[ord(name)])
+        cluster.run("publish", "t", file, "--stage", tmp_path / name)
+    cluster.run("commit", tmp_path / "a")
+    cluster.run("drop", "t", "--grace=0")
+    wait_until(lambda: len(blob_paths(cluster.origin, "*.file")) == 1, "the first file's removal")
+    cluster.run("commit", tmp_path / "b")
+    assert values(cluster, "t") == [ord("b")]
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+@pytest.mark.parametrize("flags", [[], ["--sort-by=x DESC"]], ids=["same bytes", "other bytes"])
+def test_erase_fails_until_staged_copies_are_discarded(make_cluster, tmp_path, origins, flags):
+    cluster = make_cluster(origins=origins)
+    file = with_secret(tmp_path / "a.parquet")
+    cluster.run("publish", "t", file, *flags, "--stage", tmp_path / "list")
+    cluster.publish("t", file)
+    cluster.publish("t", "--delete-where=x = 2", "--mark")
+    done = cluster.run("erase", "t", check=False)
+    assert done.returncode == 3 and done.stdout.startswith("t@3-")
+    assert "[could_not_tell]" in done.stderr and "`lacuna erase t --discard-staged`" in done.stderr
+    expire(cluster)
+    assert cluster.run("erase", "t", check=False).returncode == 3 and on_origins(cluster)
+    cluster.run("erase", "t", "--discard-staged")
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+    assert values(cluster, "t") == [1]
+
+
+def test_erase_cannot_vouch_for_an_origin_that_is_down(make_cluster, tmp_path):
+    cluster = make_cluster(origins=4)
+    cluster.publish("t", with_secret(tmp_path / "a.parquet"))
+    cluster.publish("t", "--delete-where=x = 2", "--mark")
+    down = cluster.origins[-1]
+    down.kill()
+    done = cluster.run("erase", "t", check=False)
+    assert done.returncode == 3 and down.address in done.stderr
+    assert values(cluster, "t") == [1]
+
+
+@pytest.mark.parametrize("has_namesake", [False, True])
+def test_a_backup_lets_go_of_a_dropped_table_only_by_name(cluster, append, tmp_path, has_namesake):
+    vault = tmp_path / "vault"
+    cluster.publish("t", with_secret(tmp_path / "a.parquet"))
+    append(cluster, "other", 7)
+    cluster.run("tag", "eod", "t", "other")
+    cluster.run("backup", vault)
+    cluster.run("tag", "eod", "--remove")
+    cluster.run("drop", "t", "--grace=0")
+    if has_namesake:
+        append(cluster, "t", 5)
+    assert "`--prune-dropped t`" in cluster.run("backup", vault, "--prune").stderr
+    assert holding_secret(vault)
+    for _ in range(2):
+        cluster.run("backup", vault, "--prune-dropped", "t")
+        assert not holding_secret(vault)
+    cluster.run("backup", vault, "--verify")
+    lose_tier(cluster)
+    cluster.run("restore", vault)
+    tables = {
+        table["table"]: values(cluster, table["table"]) for table in listing(cluster, "tables")
+    }
+    assert tables == {"other": [7]} | ({"t": [5]} if has_namesake else {})
+
+
+def test_a_prune_keeps_a_table_that_is_not_dropped_for_good(cluster, append, tmp_path):
+    vault = tmp_path / "vault"
+    cluster.publish("t", with_secret(tmp_path / "a.parquet"))
+    cluster.run("backup", vault)
+    cluster.run("backup", vault, "--prune-dropped=t")
+    assert "such a table" in refusal(cluster, "backup", vault, "--prune-dropped=typo")
+    cluster.run("drop", "t")
+    assert "can still be undone" in refusal(cluster, "backup", vault, "--prune-dropped=t")
+    lose_tier(cluster)
+    assert "no record of dropping" in refusal(cluster, "backup", vault, "--prune-dropped=t")
+    cluster.run("restore", vault)
+    assert values(cluster, "t") == [1, 2]
