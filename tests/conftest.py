@@ -2,14 +2,18 @@ import contextlib
 import itertools
 import os
 import re
+import shlex
 import shutil
 import signal
+import sys
+import uuid
 
 import pytest
 
 from harness.cluster import Cluster
+from harness.controls import has_controls
 from harness.network import use_own_loopback
-from harness.program import ROOT
+from harness.program import LACUNA, ROOT
 from harness.proxy import Proxy
 from support.logs import keep_logs, tail
 from support.publishing import write
@@ -26,9 +30,21 @@ def pytest_configure():
         use_own_loopback()
 
 
+def pytest_xdist_setupnodes(specs):
+    """Each process that runs tests has its own process ids, so that a signal to an id that has
+    been reused can't end a node of another test."""
+    for spec in specs:
+        spec.python = shlex.join([str(ROOT / "scripts/with-own-pids"), sys.executable])
+        # The sanitizer names each report after a process id.
+        if reports := os.environ.get("LACUNA_RACE_REPORTS"):
+            log_path = f"log_path='{reports}/{uuid.uuid4().hex}'"
+            spec.env["TSAN_OPTIONS"] = f"{os.environ['TSAN_OPTIONS']} {log_path}"
+
+
 # What `.ci/run` does not install, and what a sanitizer, the kernel or an absent ../shared rules out.
 SKIPS_THAT_CI_ALLOWS = re.compile(
     r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|LACUNA_0_4_0|sanitizer|any one build|socket buffers"
+    r"|this kernel|no FUSE"
 )
 
 
@@ -54,6 +70,9 @@ def pytest_runtest_teardown(item):
 
 @contextlib.contextmanager
 def checked_cluster(directory, **options):
+    """A tier has controls by default, for `wait_settled`."""
+    is_tier = options.get("origins", 1) > 1
+    options.setdefault("controls", is_tier and has_controls(options.get("program", LACUNA)))
     with Cluster(directory, **options) as cluster:
         yield cluster
     assert not cluster.crashes(), "\n".join(f"{n.log}:\n{tail(n.log)}" for n in cluster.nodes)

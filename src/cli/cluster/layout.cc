@@ -15,6 +15,11 @@ using net::Role;
 
 constexpr size_t kCatalogMembers = 3;
 
+std::vector<std::string>& PassedOn() {
+  static std::vector<std::string> flags;
+  return flags;
+}
+
 struct Draft {
   LocalNode node;
   toml::table config;
@@ -114,6 +119,7 @@ class Preparer {
       draft.config.insert("data", "data");
       draft.node.argv = {programs_ / "lacuna", std::string(net::RoleName(role)), "--config",
                          draft.node.config()};
+      draft.node.argv.insert(draft.node.argv.begin() + 1, PassedOn().begin(), PassedOn().end());
       drafts.push_back(std::move(draft));
     }
     return drafts;
@@ -157,6 +163,8 @@ class Preparer {
 };
 
 }  // namespace
+
+void PassOnToNodes(std::string flag) { PassedOn().push_back(std::move(flag)); }
 
 Result<ClusterLayout> PrepareCluster(const ClusterOptions& options, PortKeeper& ports) {
   const size_t origins_before = CountExisting(options.directory, Role::kOrigin);

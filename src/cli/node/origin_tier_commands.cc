@@ -8,9 +8,9 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/tier_options.h"
-#include "net/later_rules.h"
 #include "net/placement.h"
 #include "net/revocation_watch.h"
+#include "net/rules.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::cli {
@@ -23,6 +23,7 @@ struct TierArguments {
   std::string address;
   std::vector<std::string> without;
   std::string token;
+  std::string of_tier;
   bool json = false;
   bool undo = false;
 };
@@ -37,7 +38,8 @@ std::string_view StateOf(const net::OriginStatus& origin) {
   if (origin.retiring) return "retiring";
   if (!origin.slow.empty()) return "slow";
   if (origin.missing_copies > 0) return "repairing";
-  if (origin.membership == 0) return "counting";  // It has no survey for these members.
+  // It has no whole survey since the members, or which of them are up, last changed.
+  if (!origin.surveyed && origin.survey_age_ms < 0) return "counting";
   return origin.scrub_late_s > 0 ? "scrub late" : "ok";
 }
 
@@ -128,10 +130,7 @@ void PrintStatus(const net::ClusterStatus& cluster) {
   PrintCatalog(cluster.catalog);
   if (!cluster.survives.empty()) std::cout << Printable(cluster.survives) << '\n';
   if (cluster.rules < net::kLatestRules) {
-    std::cout << std::format(
-        "The tier follows its earlier rules, without {}, until every origin "
-        "is up and upgraded.\n",
-        cluster.rules < net::kRules ? "sites or racks" : "this release's upserts");
+    std::cout << "The tier follows its earlier rules until every origin is up and upgraded.\n";
   }
   PrintProblems(cluster);
 }
@@ -156,18 +155,19 @@ Result<std::string> Change(net::Tier& tier, std::string_view path, const std::st
               reply.error().message);
 }
 
-Result<uint64_t> RevisionOfSeat(net::Tier& tier, const std::string& address) {
+Result<origin::Seat> SeatOf(net::Tier& tier, const std::string& address) {
   const auto roster = origin::ParseReply<origin::Roster>(
       tier.Post({}, origin::kRosterPath, "{}", {After(kTimeout)}));
   LACUNA_TRY(roster);
   const auto seat = roster->seats.find(address);
-  return seat == roster->seats.end() ? 0 : seat->second.revision;
+  return seat == roster->seats.end() ? origin::Seat() : seat->second;
 }
 
 Status SetStanding(net::Tier& tier, const std::string& address, origin::Standing standing,
                    std::string_view outcome, std::ostream& out = std::cout) {
-  LACUNA_ASSIGN(const uint64_t revision, RevisionOfSeat(tier, address));
-  const std::string request = net::ToJson(origin::StandingRequest{address, standing, revision});
+  LACUNA_ASSIGN(const origin::Seat seat, SeatOf(tier, address));
+  const std::string request =
+      net::ToJson(origin::StandingRequest{address, standing, seat.revision, seat});
   LACUNA_ASSIGN(const std::string reply,
                 Change(tier, origin::kStandingPath, request, {After(kTimeout)}));
   LACUNA_ASSIGN(const net::Membership membership, net::Decode<net::Membership>(reply));
@@ -203,10 +203,10 @@ Status RunResolve(net::Tier& tier, const TierArguments& arguments) {
   return {};
 }
 
-Status RunAcceptHistory(net::Tier& tier, const TierArguments& /*arguments*/) {
+Status RunAcceptHistory(net::Tier& tier, const TierArguments& arguments) {
   LACUNA_ASSIGN(const net::HeadsReply seen, tier.Heads({}, {After(kTimeout)}));
-  LACUNA_TRY(
-      Change(tier, origin::kAcceptPath, net::ToJson(origin::AcceptRequest{seen.accepted_ms})));
+  LACUNA_TRY(Change(tier, origin::kAcceptPath,
+                    net::ToJson(origin::AcceptRequest{seen.accepted_ms, arguments.of_tier})));
   std::cerr << "At its next query of each table, every host gives up the versions that it has seen "
                "and the origins lack.\n";
   return {};
@@ -263,7 +263,11 @@ void AddTierCommands(CLI::App& app) {
       ->delimiter(',');
   add("accept-history",
       "After a restore or a resolve, let every host go back to the origins' heads",
-      "lacuna cluster accept-history", RunAcceptHistory);
+      "lacuna cluster accept-history\nlacuna cluster accept-history --of-tier 9f2c41d07be3a658",
+      RunAcceptHistory)
+      .add_option("--of-tier", arguments->of_tier,
+                  "Also let the clients of that tier, which refuse this one, take it for theirs")
+      ->type_name("ID");
   add("resolve", "Choose between a table's conflicting histories, and let it go on",
       "lacuna cluster resolve ticks@42-9f2c...", RunResolve)
       .add_option("TOKEN", arguments->token, "The history to keep, as `cluster status` lists it")

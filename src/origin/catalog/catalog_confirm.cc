@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "net/rules.h"
 #include "origin/catalog/catalog.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/recovery.h"
@@ -38,10 +39,19 @@ bool EnoughAreUp(const Roster& roster, Peers& peers) {
   return are_enough();
 }
 
+// Whether nobody has changed the seat's standing since the command looked. The tier itself raises a
+// seat's revision when it moves a vote, as it does just after a join.
+bool IsAsSeen(const Seat& seat, const StandingRequest& request) {
+  if (!request.revision || seat.revision <= *request.revision) return true;
+  return request.seen && request.seen->standing == seat.standing &&
+         request.seen->returns == seat.returns;
+}
+
 // Returns false if an earlier copy of the request has done it.
 Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool confirmed,
                     Roster& roster) {
-  const auto& [address, standing, seen] = request;
+  const std::string& address = request.address;
+  const Standing standing = request.standing;
   const bool forgets = standing == Standing::kForgotten;
   const bool first = roster.seats.empty();
   for (const std::string& seed : peers.seeds()) {
@@ -53,7 +63,7 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 "{} was never in the tier; `lacuna cluster status` lists the addresses", address);
   }
   Seat& seat = found->second;
-  if (seen && seat.revision > *seen) {
+  if (!IsAsSeen(seat, request)) {
     if (seat.standing == standing) return false;
     return Fail(Code::kConflict, Reason::kTableChanged,
                 "the standing of {} has changed since this command began, so it changed nothing; "
@@ -61,11 +71,10 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
                 address);
   }
   const bool is_outside = !Members(roster, {}).contains(peers.self());
-  if (standing == Standing::kActive) {
-    LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
-    if (seat.standing != standing) roster.CountReturn(address);
-  }
-  seat.standing = standing;
+  if (standing == Standing::kActive) LACUNA_TRY(CheckMayBeActive(roster, address, seat.labels));
+  const Roster before = roster;
+  const bool goes_back = standing < std::exchange(seat.standing, standing);
+  if (goes_back || PromisesMore(roster, before)) ++seat.returns;
   seat.revision += confirmed ? 1 : kRevisionsInDoubt;
   // Every origin has moved, perhaps back, and there is no member left to let them join.
   if (forgets && is_outside && roster.With(Standing::kActive).empty()) {
@@ -74,7 +83,7 @@ Result<bool> Reseat(const StandingRequest& request, const Peers& peers, bool con
       if (seed == address || taken.standing != Standing::kForgotten) continue;
       taken.standing = Standing::kActive;
       taken.revision += kRevisionsInDoubt;
-      roster.CountReturn(seed);
+      ++taken.returns;
     }
   }
   const Quorum quorum(roster);
@@ -261,6 +270,24 @@ Status Catalog::SetStanding(const StandingRequest& request) {
     LACUNA_ASSIGN(const bool swapped,
                   Swap(position->session, Change().Set(catalog.summary.roster, to)));
     if (swapped) return {};
+  }
+  return Unavailable("the list of origins keeps changing; try again");
+}
+
+// Ids decide no quorum, so this need not wait for the last change of the roster to be confirmed.
+Status Catalog::AddTierId(const std::string& id, bool only_as_first) {
+  for (int attempt = 0; attempt < kRosterAttempts; ++attempt) {
+    LACUNA_ASSIGN(const StoreSession session, Begin());
+    const Roster from = ledger_.roster();
+    if (from.ids.contains(id) || (only_as_first && !from.ids.empty())) return {};
+    if (!peers_.lone() && from.rules < net::kRulesWithIds) {
+      return Fail(Code::kConflict, Reason::kProgramTooOld,
+                  "a tier has no id until every origin is up and upgraded; see `lacuna cluster "
+                  "status`");
+    }
+    Roster to = from;
+    to.ids.insert(id);
+    LACUNA_TRY(Swap(session, Change().Set(from, to)));
   }
   return Unavailable("the list of origins keeps changing; try again");
 }

@@ -7,7 +7,8 @@
 
 #include "base/bytes.h"
 #include "net/http/client.h"
-#include "net/later_rules.h"
+#include "net/rules.h"
+#include "net/seeds_wire.h"
 #include "net/transport/race.h"
 #include "net/watch_wire.h"
 #include "origin/catalog/messages.h"
@@ -17,7 +18,7 @@
 namespace lacuna::origin {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Backlog, owes, counted, offers, doubts, neglects,
-                                                idle)
+                                                outdated, idle)
 
 namespace {
 
@@ -71,32 +72,35 @@ Error NoAnswer(const std::string& address, const Error& cause) {
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
 }
 
-// 0.3.0 says neither `sync_ms` nor `backlog`.
 struct Extras {
   bool full = false;
   std::optional<ClockReading> clock;
   int64_t sync_ms = 0;
-  std::optional<Backlog> backlog;
+  Backlog backlog;
+  std::optional<Roster> roster;  // Only if the origin that asked is forgotten in it.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog, roster)
 
 struct PingRequest {
   std::set<std::string> alarm;
+  std::string from;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm, from)
 
 }  // namespace
 
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
-                            Duration sync_time, std::optional<Backlog> backlog) {
+                            Duration sync_time, const Backlog& backlog,
+                            std::optional<Roster> roster) {
   nlohmann::json reply = nlohmann::json::parse(net::Encode(status));
-  reply.update(Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog});
+  reply.update(
+      Extras{full, clock, sync_time / std::chrono::milliseconds(1), backlog, std::move(roster)});
   return net::ToJson(reply);
 }
 
 Backlog BacklogIn(std::string_view ping_reply) {
   const auto extras = net::FromJson<Extras>(ping_reply);
-  return extras ? extras->backlog.value_or(Backlog()) : Backlog();
+  return extras ? extras->backlog : Backlog();
 }
 
 Peers::Peers(const Options& options, const Roster& roster)
@@ -129,7 +133,7 @@ void Peers::SetRoster(const Roster& roster) {
   const size_t voters = Quorum(roster).voters().size();
   TierShape shape{.copies = placement->copies(),
                   .domains = static_cast<uint64_t>(placement->domains().level())};
-  for (const auto& [address, seat] : roster.seats) shape.arrivals += 1 + seat.returns;
+  for (const auto& [address, seat] : roster.seats) shape.arrivals += seat.arrivals();
   const MutexLock lock(mutex_);
   const TierShape before = std::exchange(shape_, shape);
   if (placement_ && (before != shape || placement_->members() != placement->members())) {
@@ -138,13 +142,18 @@ void Peers::SetRoster(const Roster& roster) {
   most_ = Majority(voters > 0 ? voters : placement->active());
   revision_ = membership.revision;
   rules_ = lone_ ? net::kLatestRules : std::max(rules_, membership.rules);
+  forgotten_ = roster.With(Standing::kForgotten);
   placement_ = std::move(placement);
   wellness_.SetMembers(placement_->members());
+  identity_.ids.insert(roster.ids.begin(), roster.ids.end());
+  const std::set<std::string> members = MembersLocked();
+  identity_.place =
+      std::format("{:016x}", FastHash(net::JoinAddresses({members.begin(), members.end()})));
 }
 
-bool Peers::switched() const {
+TierIdentity Peers::identity() const {
   const MutexLock lock(mutex_);
-  return rules_ >= net::kRules;
+  return identity_;
 }
 
 std::shared_ptr<const net::Placement> Peers::placement() const {
@@ -203,8 +212,7 @@ void Peers::PingSome() {
     const Liveness& liveness = liveness_[address];
     const bool keeps_a_call_waiting =
         liveness.calls > 0 && now - std::max(liveness.called, liveness.answered) > kCallWaitOfDoubt;
-    // 0.3.0 raises no alarms.
-    if (rules_ < net::kRules || troubled.contains(address) || liveness.short_since ||
+    if (troubled.contains(address) || liveness.short_since ||
         liveness.prompt_pings < kPromptPingsOfSound || keeps_a_call_waiting) {
       round.insert(address);
     }
@@ -230,23 +238,29 @@ bool Peers::PingIfAlarmed() {
   const std::set<std::string> members = MembersLocked();
   const auto alarm = lookout_.Review(TroubledLocked(), Clock::now());
   for (auto& [address, liveness] : liveness_) liveness.clock_stepped = false;
-  const bool rounds_reach_all =
-      rules_ < net::kRules || members.size() <= Lookout::kPingsPerRound + 1;
+  const bool rounds_reach_all = members.size() <= Lookout::kPingsPerRound + 1;
   lock.unlock();
   if (!alarm || rounds_reach_all) return false;
   Ping(members, *alarm);
   return true;
 }
 
-void Peers::NotePinged(std::string_view body) {
+bool Peers::NotePinged(std::string_view body) {
   const Result<PingRequest> request = net::FromJson<PingRequest>(body);
   const MutexLock lock(mutex_);
-  if (request) lookout_.HearAlarm(request->alarm, Clock::now());
+  if (!request) return false;
+  lookout_.HearAlarm(request->alarm, Clock::now());
+  return forgotten_.contains(request->from);
+}
+
+Roster Peers::TakeDismissals() {
+  const MutexLock lock(mutex_);
+  return std::exchange(dismissals_, {});
 }
 
 void Peers::Ping(const std::set<std::string>& addresses, const std::set<std::string>& alarm) {
   const std::vector<Question> questions =
-      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm}));
+      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm, self_}));
   const Deadline asked = Clock::now();
   MutexLock lock(mutex_);
   for (const Question& question : questions) wellness_.NoteAsked(question.address, asked);
@@ -289,6 +303,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   if (!status || !extras || !extras->clock) return;
   NoteClock(address, status->time_ms, asked);
   MutexLock lock(mutex_);
+  if (extras->roster) dismissals_.Merge(*extras->roster);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
   liveness.adrift_since = liveness.adrift_since.value_or(asked);
@@ -296,8 +311,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   wellness_.NoteSyncTime(address, std::chrono::milliseconds(extras->sync_ms));
   liveness.reading = extras->clock->Later(-MonotonicMs());
   liveness.finds_us_late = std::ranges::count(status->late, self_) > 0;
-  const Backlog backlog = extras->backlog.value_or(
-      Backlog{status->missing_copies > 0, status->surveyed, status->surplus_copies > 0});
+  const Backlog& backlog = extras->backlog;
   if (status->catalog_ok && !backlog.neglects) liveness.adrift_since.reset();
   liveness.offers = backlog.offers;
   if (backlog.owes) {

@@ -1,11 +1,11 @@
 #include "origin/catalog/records.h"
 
+#include <algorithm>
 #include <functional>
 #include <ranges>
 #include <tuple>
 #include <utility>
 
-#include "net/later_rules.h"
 #include "net/revision.h"
 
 namespace lacuna::origin {
@@ -21,8 +21,9 @@ const Value& ValueOrEmpty(const std::map<std::string, Value>& values, const std:
 // Seats of one revision differ only if a catalog was lost between a change and its confirmation.
 // Every origin must then choose the same one.
 bool IsLater(const Seat& seat, const Seat& other) {
-  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes, seat.returns) >
-         std::tie(other.revision, other.standing, other.labels, other.votes, other.returns);
+  return std::tie(seat.revision, seat.standing, seat.labels, seat.votes, seat.returns,
+                  seat.mere_join) > std::tie(other.revision, other.standing, other.labels,
+                                             other.votes, other.returns, other.mere_join);
 }
 
 }  // namespace
@@ -98,12 +99,9 @@ bool TableState::HasRival(const Tip& end) const {
          std::ranges::any_of(rivals, [&](const auto& rival) { return rival.second == end; });
 }
 
-void Roster::CountReturn(const std::string& address) {
-  if (rules >= net::kRulesWithMoves) ++seats.at(address).returns;
-}
-
 void Roster::Merge(const Roster& other) {
   rules = std::max(rules, other.rules);
+  ids.insert(other.ids.begin(), other.ids.end());
   for (const auto& [address, seat] : other.seats) {
     Seat& ours = seats.try_emplace(address, seat).first->second;
     if (IsLater(seat, ours)) ours = seat;
@@ -111,7 +109,8 @@ void Roster::Merge(const Roster& other) {
 }
 
 bool Roster::Covers(const Roster& other) const {
-  return rules >= other.rules && std::ranges::all_of(other.seats, [&](const auto& theirs) {
+  return rules >= other.rules && std::ranges::includes(ids, other.ids) &&
+         std::ranges::all_of(other.seats, [&](const auto& theirs) {
            const auto ours = seats.find(theirs.first);
            return ours != seats.end() && !IsLater(theirs.second, ours->second);
          });

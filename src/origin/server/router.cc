@@ -23,9 +23,9 @@
 #include "origin/server/catalog_calls.h"
 #include "origin/server/census.h"
 #include "origin/server/leftovers.h"
-#include "origin/server/old_clients.h"
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
+#include "origin/server/release_check.h"
 #include "origin/server/replies.h"
 #include "origin/server/roots_call.h"
 #include "origin/server/word.h"
@@ -64,9 +64,8 @@ net::Headers CrowdHeader(std::optional<uint32_t> others) {
 
 bool IsWrite(Call call) {
   return call == Call::kFindCommit || call == Call::kCommit || call == Call::kExpire ||
-         call == Call::kKeep || call == Call::kSeen || call == Call::kPutFile ||
-         call == Call::kPutMetadata || call == Call::kClaim || call == Call::kDrop ||
-         call == Call::kReceipts;
+         call == Call::kKeep || call == Call::kPutFile || call == Call::kPutMetadata ||
+         call == Call::kClaim || call == Call::kDrop || call == Call::kReceipts;
 }
 
 // Any success would tell another origin that this one is up, so an origin's certificate counts as a
@@ -88,6 +87,14 @@ Status CheckGrant(const net::Identity& client, const net::Route& route) {
   }
   if (IsWrite(route.call)) return CheckMayPublish(client, route.table);
   return CheckMayRead(client, route.table);
+}
+
+bool MayMakeTable(const net::RequestHead& request, const net::Identity& client) {
+  if (client.role == net::Role::kHost) return false;
+  if (request.Path() == net::kRestorePath) return true;
+  const Result<net::Route> route = net::ParseRoute(request.method, request.Path());
+  return route && (route->call == Call::kCommit || route->call == Call::kJointCommit) &&
+         CheckGrant(client, *route);
 }
 
 // Holds a turn from a successful Wait() until it is destroyed.
@@ -159,6 +166,24 @@ Status Router::CheckFitToServe(const net::AsyncExchange& exchange) const {
   return health || IsCommandsRead(exchange.request(), role) ? Status() : health;
 }
 
+Task<Status> Router::CheckTier(net::AsyncExchange& exchange) {
+  const net::RequestHead& request = exchange.request();
+  if (NamesUnknownTier(core_, request.headers)) LACUNA_CO_TRY(co_await Refresh());
+  LACUNA_CO_TRY(CheckMeansThisTier(core_, request.headers));
+  if (!AwaitsId(core_) || !MayMakeTable(request, *exchange.peer())) {
+    co_return Status();
+  }
+  Turn turn;
+  LACUNA_CO_TRY(co_await turn.Wait(exchange, commits_));
+  co_return co_await Blocking(exchange, [&] { return NameTier(core_, request.headers); });
+}
+
+Task<Status> Router::SendNamed(net::AsyncExchange& exchange, Result<std::string> body,
+                               net::Headers headers) {
+  return Send(exchange, std::move(body),
+              WithTierName(core_, exchange.request().headers, std::move(headers)));
+}
+
 Task<Status> Router::Membership(net::AsyncExchange& exchange) {
   LACUNA_CO_TRY((co_await exchange.ReadBody(kQuestionBytesMax)).status());
   net::Headers headers;
@@ -168,8 +193,8 @@ Task<Status> Router::Membership(net::AsyncExchange& exchange) {
     headers.Add(std::string(net::kKnownHeader), KnownAddresses(core_));
   }
   const net::Silence silence{core_.peers().unwell().down};
-  co_return co_await Send(exchange, net::Encode(core_.peers().membership(), silence),
-                          WithWord(core_, std::move(headers)));
+  co_return co_await SendNamed(exchange, net::Encode(core_.peers().membership(), silence),
+                               WithWord(core_, std::move(headers)));
 }
 
 Task<> Router::Serve(net::AsyncExchange& exchange) {
@@ -179,7 +204,8 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   const NamedRequests::Entry named(named_,
                                    exchange.request().headers.Find(net::kRequestNameHeader));
   Status served = CheckFitToServe(exchange);
-  if (served) served = CheckMeansThisTier(core_, exchange.request().headers);
+  if (served) served = CheckClientRelease(exchange.request());
+  if (served) served = co_await CheckTier(exchange);
   if (served) served = CheckMeansThisSeat(core_, exchange.request().headers);
   if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
@@ -225,7 +251,8 @@ std::optional<uint32_t> Router::CountIn(const net::AsyncExchange& exchange) {
 Task<Status> Router::WhenFresh(net::AsyncExchange& exchange, Answer answer) {
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(kQuestionBytesMax));
   LACUNA_CO_TRY(co_await Refresh());
-  co_return co_await Send(exchange, answer(body), WithWord(core_, CrowdHeader(CountIn(exchange))));
+  co_return co_await SendNamed(exchange, answer(body),
+                               WithWord(core_, CrowdHeader(CountIn(exchange))));
 }
 
 Task<Status> Router::Heads(net::AsyncExchange& exchange) {
@@ -256,8 +283,8 @@ Task<Status> Router::Heads(net::AsyncExchange& exchange) {
   const bool far = exchange.request().headers.Find(net::kFarHeader).has_value();
   const uint64_t bytes_max = net::PreviewBytesMax(crowd.value_or(0), far);
   const std::string preview = co_await previews_.For(request, reply, bytes_max);
-  co_return co_await Send(exchange, net::Encode(reply) + preview,
-                          WithWord(core_, CrowdHeader(crowd)));
+  co_return co_await SendNamed(exchange, net::Encode(reply) + preview,
+                               WithWord(core_, CrowdHeader(crowd)));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answer answer,
@@ -266,7 +293,7 @@ Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Answ
   LACUNA_CO_TRY(co_await turn.Wait(exchange, turns));
   LACUNA_CO_ASSIGN(const std::string body, co_await exchange.ReadBody(bytes_max));
   Result<std::string> reply = co_await Blocking(exchange, [&] { return answer(body); });
-  co_return co_await Send(exchange, std::move(reply));
+  co_return co_await SendNamed(exchange, std::move(reply));
 }
 
 Task<Status> Router::InTurn(net::AsyncExchange& exchange, TurnQueue& turns, Transfer transfer,
@@ -328,9 +355,6 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (const Status granted = CheckGrant(*exchange.peer(), *route); !granted) {
     return Refuse(granted.error());
   }
-  if (const Status served = CheckClientRelease(route->call, request.headers); !served) {
-    return Refuse(served.error());
-  }
   return DispatchCall(exchange, *route);
 }
 
@@ -372,8 +396,6 @@ Task<Status> Router::DispatchCall(net::AsyncExchange& exchange, const net::Route
                     [this, call](auto body) { return AnswerChange(core_, call, body); });
     case Call::kReceipts:
       return ServeReceipts(core_, commit_queue_, exchange, table);
-    case Call::kSeen:
-      return ServeSeen(core_, commit_queue_, exchange, table);
     case Call::kSuspect:
       return AtOnce(exchange, [this, table](std::string_view body) -> Reply {
         LACUNA_ASSIGN(const auto blobs, net::DecodeBlobs(body));
@@ -428,9 +450,10 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
   }
   if (path == kStatusPath) {
     return AtOnce(exchange, [this](std::string_view body) {
-      core_.peers().NotePinged(body);
+      std::optional<Roster> roster;
+      if (core_.peers().NotePinged(body)) roster = core_.ledger().roster();
       return EncodePingReply(repair_.status(), repair_.full(), core_.peers().clock().Read(),
-                             repair_.pulse().sync_time(), repair_.backlog());
+                             repair_.pulse().sync_time(), repair_.backlog(), std::move(roster));
     });
   }
   if (path == kStagePath) {
@@ -546,6 +569,7 @@ Task<Status> Router::DispatchAdmin(net::AsyncExchange& exchange) {
   if (path == kAcceptPath) {
     return InTurn(exchange, commits_, [this](std::string_view body) -> Reply {
       LACUNA_ASSIGN(const auto request, net::FromJson<AcceptRequest>(body));
+      if (!request.of_tier.empty()) LACUNA_TRY(ReplaceTier(core_, request.of_tier));
       LACUNA_TRY(core_.retention().AcceptHistory(request.accepted_ms));
       return "";
     });
