@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from support.desk import desk as desk
+from support.erasing import assert_done_but_for_staged_files
 from support.sequences.corrected_days import CorrectedDays
 
 STEPS = 40
@@ -173,7 +174,7 @@ class Books:
         self.run("compact", self.table, *self.random.choice(flags), *self.random.choice(sizes))
 
     def erase(self):
-        self.run("erase", self.table, "--discard-staged")  # Refused commands leave uploads.
+        assert_done_but_for_staged_files(self.run("erase", self.table, check=False))
 
     def rollback(self):
         token, self.rows, self.corrections = self.random.choice(self.history)

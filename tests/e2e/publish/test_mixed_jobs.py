@@ -12,6 +12,7 @@ from collections import namedtuple
 import pytest
 
 from support.desk import desk as desk
+from support.erasing import assert_done_but_for_staged_files
 
 Row = namedtuple("Row", "strike id px")
 STRIKES = (97, 98, 97.5)
@@ -89,7 +90,8 @@ class Month:
         self.apply(*self.staged.pop(self.random.randrange(len(self.staged))))
 
     def upkeep(self):
-        self.desk.run(self.random.choice(["compact @", "compact @", "erase @ --discard-staged"]))
+        command = self.random.choice(["compact @", "compact @", "erase @"])
+        assert_done_but_for_staged_files(self.desk.run(command, check=False))
 
     def rollback(self):
         token, rows = self.random.choice(self.history)
