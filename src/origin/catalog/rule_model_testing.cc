@@ -142,6 +142,7 @@ class Model {
         if (!vouched || (from_.origins[i] & ~from_.catalog) != 0) Check(i);
       }
       ChangeRoster();
+      Dismiss();
       if (!tier_.may_stand_in && !tier_.may_stand_in_if_no_news) continue;
       for (size_t i = 0; i < tier_.origins; ++i) StandIn(i);
     }
@@ -281,12 +282,29 @@ class Model {
       // It lacks a table's records, so it is neither whole nor warm.
       to.origins[next] = 0;
       Reach(to, {"origin {0} joins with a ledger that proves nothing", next});
+    } else if (tier_.changes[next] == Step::kSwitch) {
+      // New rules or ids change no seat, and do not wait for the last change to be confirmed.
+      if (vouched) Reach(to, {"the rules or the ids change"});
     } else if (tier_.changes[next] != Step::kForget) {
       if (confirmed) Reach(to, {"change {0} of labels or votes is made", next});
     } else {
       // The operator may be wrong that it has stopped, but only about one, and not in doubt.
       if (!confirmed || (next > 0 && tier_.changes[0] == Step::kForget)) to.origins[next] &= kFacts;
       Reach(to, {"origin {0} is forgotten", next});
+    }
+  }
+
+  // As Catalog::HeedDismissals(): an origin takes the roster of any other that has forgotten it.
+  void Dismiss() {
+    for (size_t self = 0; self < tier_.changes.size(); ++self) {
+      for (size_t teller = 0; teller < tier_.origins; ++teller) {
+        const uint8_t roster = from_.origins[teller] & (kFounding | kChanges);
+        if (!Has(Forgotten(roster), self) || (roster & ~from_.origins[self]) == 0) continue;
+        if ((from_.origins[self] & kFounding) == 0) continue;  // A roster makes no ledger whole.
+        State to = from_;
+        to.origins[self] = (to.origins[self] | roster) & kFacts;
+        Reach(to, {"origin {0} hears that it is forgotten", self});
+      }
     }
   }
 

@@ -161,6 +161,13 @@ TEST_P(EveryOrderOfFaultsInAnUpgrade, LeavesNoOldHeadAsTheVotersBecomeFew) {
   }
 }
 
+TEST(RuleModel, NewRulesOrIdsNeedNotWaitForAnotherChangeOfTheRoster) {
+  for (const auto other : {kJoin, kForget, kLoseVote}) {
+    EXPECT_THAT(FaultIn({TheRule, 4, {other, kSwitch}, /*disks_lost_max=*/1}), IsEmpty());
+    EXPECT_THAT(FaultIn({TheRule, 4, {kSwitch, other}, /*disks_lost_max=*/1}), IsEmpty());
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Small, EveryOrderOfFaultsInAnUpgrade,
                          ::testing::Values(std::tuple("aaaaa", 0)));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Large, EveryOrderOfFaultsInAnUpgrade,

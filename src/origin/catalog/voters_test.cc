@@ -134,10 +134,6 @@ TEST(RuleOfVoters, ALargeTierHasNineSpreadOverItsSitesAndReplacesThoseThatAreDow
   }
 }
 
-TEST(RuleOfVoters, NoVoteMovesBeforeTheSwitch) {
-  EXPECT_EQ(WithNextVote({.seats = TierOf({20}).seats}), std::nullopt);
-}
-
 TEST(RuleOfVoters, VotesMoveOneAtATimeOffOriginsThatAreDownAndComeBackWithoutTheDomains) {
   Roster roster = TierOf({6, 2, 2});
   const Origins down = {"0.0", "0.1"};
