@@ -42,7 +42,7 @@ class Table:
         pq.write_table(data, path, row_group_size=ROWS // 4)
         self.files.append((number, data))
         old = [f"--remove={self.files.popleft()[0]}.parquet"] if len(self.files) > FILES else []
-        self._cluster.publish("t", path, *old)
+        self._cluster.publish("t", path, *old, *["--append"] * bool(old))
         path.unlink()
 
 

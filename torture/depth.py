@@ -143,7 +143,7 @@ class DepthWriter:
         flag = self.draw.choice([*FLAGS, *[None] * len(FLAGS)])
         flags: list[Argument] = [self._write(f"{batch}.parquet", columns_of(batch, revision))]
         flags += [f"--remove={each}.parquet" for each in removed]
-        flags += ["--split-compacted"] * bool(removed) + ([flag] if flag else [])
+        flags += ["--append"] * (bool(removed) and step == "append") + ([flag] if flag else [])
         flags += [f"--id=depth-{next(self._serial)}", *self.publisher.scratch_flags()]
         self._record(step, self.publisher.insist("publish", DEPTH, *flags), flag)
 

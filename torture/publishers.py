@@ -236,7 +236,13 @@ class Publisher:
     ) -> bool:
         flags: list[Argument] = [*map(self.sources.path, add), *more]
         flags += [f"--remove={file_name(hour)}" for hour in remove]
-        flags += ["--split-compacted"] if remove else []
+        if remove and any(source.hour not in remove for source in add):
+            flags.append("--append")
+        # An hour's rows are only ever in its own file, even after a rewrite of several.
+        if remove or step == "reuse":
+            flags.append("--allow-duplicates")
+        if remove and self.program != LACUNA:
+            flags.append("--split-compacted")
         if add and self.program == LACUNA and (notes.get("spread") or self.draw.random() < 0.5):
             flags.append("--spread")
             notes["spread"] = True

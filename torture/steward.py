@@ -122,7 +122,8 @@ class Steward:
         first = (batch - BATCHES_KEPT) * BATCH_ROWS
         self._orders = {n: v for n, v in self._orders.items() if n >= first}
         self._orders |= self._write(path, batch)
-        self._publish("append", path, SORTED, *[f"--delete-where=id < {first}"] * (first > 0))
+        window = ["--append", f"--delete-where=id < {first}"]
+        self._publish("append", path, SORTED, *window * (first > 0))
 
     def _delete(self) -> None:
         value = self.draw.choice(list(self._orders.values()))

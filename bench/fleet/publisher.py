@@ -95,11 +95,14 @@ class Publisher:
     def stage_sorted(self, hours: range, shape: list[str]) -> None:
         """Stages those hours' rows in order of symbol, for `resort`."""
         files = self._generate(hours, shape)
-        targets = [file.with_name(f"sorted-{file.name}") for file in files]
+        targets = [file.parent / "sorted" / file.name for file in files]
+        targets[0].parent.mkdir()
         for file, target in zip(files, targets, strict=True):
             # Plain DuckDB would cut the nanoseconds off exchange_ts, which no query here reads.
             rows = f"SELECT * EXCLUDE (exchange_ts) FROM '{file.name}' ORDER BY symbol"
-            totals.plain_duckdb(f"COPY ({rows}) TO '{target.name}' (CODEC zstd)", file.parent)
+            totals.plain_duckdb(
+                f"COPY ({rows}) TO 'sorted/{target.name}' (CODEC zstd)", file.parent
+            )
         self.stage_files(targets, f"sorted-{hours.start}")
         shutil.rmtree(self._folder(hours))
 

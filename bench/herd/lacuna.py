@@ -70,7 +70,18 @@ class Lacuna(System):
                 assert all(pool.map(lambda host: self.ask(host, earlier), range(len(self.hosts))))
         removals = [f"--remove={file.name}" for file in self.plan.replaced_files]
         self._tokens.clear()
-        self.publish(*self.plan.files, *removals)
+        self.publish(*self._under_replaced_names(), *removals)
+
+    def _under_replaced_names(self) -> list[Path]:
+        """A file takes the place of another by having its name."""
+        if not self.plan.replaced_files:
+            return self.plan.files
+        (folder := self.folder / "replacements").mkdir(exist_ok=True)
+        links = [folder / old.name for old in self.plan.replaced_files]
+        for link, file in zip(links, self.plan.files, strict=True):
+            link.unlink(missing_ok=True)
+            link.symlink_to(file.resolve())
+        return links
 
     def _start_all(
         self, placements: list[Placement], role: str, settings: dict[str, object]

@@ -24,14 +24,11 @@
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
 #include "mend/reencode.h"
-#include "publish/export/ancestry.h"
 #include "publish/export/export_paths.h"
 #include "publish/export/live_files.h"
 #include "publish/export/wide_differences.h"
 #include "publish/input/input_files.h"
-#include "publish/input/provenance.h"
 #include "publish/merge/export_metadata.h"
-#include "publish/record/lent_rows.h"
 
 namespace lacuna::publish {
 namespace {
@@ -44,6 +41,8 @@ constexpr std::string_view kUnfinishedFolder = ".lacuna-export";
 constexpr std::string_view kWarningFile = "0-unfinished-export.parquet";
 // A new volume has it.
 constexpr std::string_view kFileSystemsFolder = "lost+found";
+// In the footer of a file that is written again, and so has no seal to show that it was exported.
+constexpr std::string_view kExportMark = "export";
 constexpr std::string_view kEmptyFile = "empty.parquet";
 
 // Polars takes a date64 for a time, and the milliseconds that stand for seconds for seconds. It
@@ -152,20 +151,6 @@ std::optional<std::string> TypesForOthers(std::string_view file_metadata) {
   }
 }
 
-// Whether a publish would learn just these ancestors from the file as it is, under this name.
-bool TellsAll(const Provenance& provenance, const std::string& name, const format::Footer& footer) {
-  const auto with_itself = [&](const Provenance& ancestors) {
-    std::map<rules::Published, std::pair<Ancestor::Role, Share>> files = {
-        {{name, mend::SourceOf(footer)}, {Ancestor::Role::kWhole, {}}}};
-    for (const Ancestor& ancestor : ancestors)
-      files.emplace(rules::Published{ancestor.name, ancestor.id},
-                    std::pair(ancestor.role, ancestor.share));
-    return std::pair(files,
-                     ancestors.empty() ? std::set<std::string>() : ancestors.front().lenders);
-  };
-  return with_itself(provenance) == with_itself(ProvenanceOf(footer));
-}
-
 class Exporter {
  public:
   Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files,
@@ -183,19 +168,16 @@ class Exporter {
   Status WriteAll() {
     if (files_.empty()) return WriteEmpty();
     LACUNA_TRY(live_.Prepare(root_, keep_folders_, rewrite_));
-    const std::span<const FileEntry> stored = std::exchange(files_, live_.files());
+    files_ = live_.files();
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
     if (const auto note = keep_folders_ ? NoteOnFolders(root_, files_, paths) : std::nullopt)
       workspace_.note(*note);
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
-    LACUNA_ASSIGN(const Ancestry ancestry, Ancestry::Load(root_, table_, stored));
-    LACUNA_ASSIGN(lenders_, FindLenders(root_, table_));
-    for (size_t i = 0; i < paths.size(); ++i) paths_[files_[i].name] = paths[i];
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;
     std::atomic<uint64_t> done_bytes = 0;
     LACUNA_TRY(ParallelFor(files_.size(), workspace_.jobs, [&](size_t i) -> Status {
-      if (const Status written = Write(i, paths[i], copied[i], ancestry); !written.ok())
+      if (const Status written = Write(i, paths[i], copied[i]); !written.ok())
         return WithContext(files_[i].name, written.error());
       workspace_.progress(done_bytes += files_[i].size, total_bytes);
       return {};
@@ -265,80 +247,39 @@ class Exporter {
     return Sha256(TypesForOthers(whole.substr(whole.size() - 8 - length, length)).value_or(""));
   }
 
-  Result<Provenance> AncestorsOf(size_t index, const format::Footer& footer,
-                                 const Ancestry& ancestry) {
-    const std::vector<FileEntry> sources = live_.SourcesOf(index);
-    Provenance own = ancestry.Of(files_[index], footer);
-    if (sources.empty()) return own;
-    LACUNA_ASSIGN(const std::vector<format::FooterPtr> footers, table_.Footers(sources));
-    Provenance all = ancestry.OfWoven(sources, footers);
-    for (Ancestor& ancestor : all) {
-      if (!ancestor.family.empty()) continue;
-      ancestor.family = live_.family();
-      ancestor.share = live_.ShareOf(index);
-    }
-    all.insert(all.begin(), own.front());
-    return all;
-  }
-
-  // By the names that they have in the export.
-  std::set<std::string> LendersOf(size_t index) const {
-    std::set<std::string> names;
-    const auto add = [&](const std::string& name) {
-      if (name != files_[index].name) names.insert(paths_.contains(name) ? paths_.at(name) : name);
-    };
-    std::vector<FileEntry> sources = live_.SourcesOf(index);
-    if (sources.empty()) sources.push_back(files_[index]);
-    for (const FileEntry& source : sources) {
-      add(source.name);
-      if (lenders_.contains(source.name)) std::ranges::for_each(lenders_.at(source.name), add);
-    }
-    return names;
-  }
-
-  Status Write(size_t index, const std::string& name, bool as_it_is, const Ancestry& ancestry) {
+  Status Write(size_t index, const std::string& name, bool as_it_is) {
     LACUNA_ASSIGN(const format::FooterPtr live, live_.FooterOf(index));
     const format::Footer& footer = *live;
     const Path path = folder_ / name;
     LACUNA_ASSIGN(std::unique_ptr<File> copy, Create(path));
     LACUNA_TRY(live_.Copy(index, live, *copy));
     LACUNA_TRY(live_.Release(index));
-    LACUNA_ASSIGN(Provenance provenance, AncestorsOf(index, footer, ancestry));
-    provenance.front().lenders = LendersOf(index);
     if (!as_it_is) {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       LACUNA_ASSIGN(const format::ByteSource input, format::ByteSource::Of(*copy));
       const std::vector<format::ExportColumn> columns = ColumnsOf(live_.EntryOf(index), &footer);
       LACUNA_ASSIGN(const auto output, Create(path));
-      LACUNA_TRY(rewrite_(&input, columns, *output, EncodeProvenance(provenance)));
+      LACUNA_TRY(rewrite_(&input, columns, *output, kExportMark));
       return metadata_.Carry(&footer, columns, *output);
     }
-    LACUNA_ASSIGN(const format::FooterPtr own, Unsplit(live, path, copy));
-    if (!TellsAll(provenance, name, *own)) {
-      LACUNA_ASSIGN(
-          const std::string tail,
-          mend::WithEntries(*own, {{format::kProvenanceKey, EncodeProvenance(provenance)}}));
-      LACUNA_TRY(copy->Resize(own->footer_offset()));
-      LACUNA_TRY(copy->Write(own->footer_offset(), tail));
-    }
+    LACUNA_TRY(Unsplit(live, path, copy));
     return copy->Sync();
   }
 
-  // Replaces `copy`, which is at `path`, if it has split floats. Returns the footer that it then
-  // has.
-  static Result<format::FooterPtr> Unsplit(const format::FooterPtr& footer, const Path& path,
-                                           std::unique_ptr<File>& copy) {
+  // Replaces `copy`, which is at `path`, if it has split floats.
+  static Status Unsplit(const format::FooterPtr& footer, const Path& path,
+                        std::unique_ptr<File>& copy) {
     const auto replace = [&]() -> Result<std::unique_ptr<File>> {
       LACUNA_TRY(PosixFileSystem().Remove(path));
       return Create(path);
     };
     LACUNA_ASSIGN(const format::ByteSource stored, format::ByteSource::Of(*copy));
     LACUNA_ASSIGN(const auto plain, mend::WithoutSplits(stored, *footer, replace));
-    if (!plain) return footer;
+    if (!plain) return {};
     LACUNA_ASSIGN(std::unique_ptr<File> file, replace());
     LACUNA_TRY(WriteSealed({plain->bytes, plain->footer}, *file));
     copy = std::move(file);
-    return plain->footer;
+    return {};
   }
 
   // These are the user's own files, so their modes follow the umask.
@@ -379,8 +320,6 @@ class Exporter {
   const bool keep_folders_;
   ExportMetadata metadata_;
   LiveFiles live_;
-  Lenders lenders_;
-  std::map<std::string, std::string> paths_;  // by the files' names
 };
 
 }  // namespace

@@ -1,56 +1,14 @@
 #include "publish/publish.h"
 
 #include <algorithm>
-#include <atomic>
 #include <memory>
 #include <utility>
 
 #include "format/new_table.h"
 #include "net/placement.h"
 #include "publish/command/publication.h"
-#include "publish/loss/mending.h"
 
 namespace lacuna::publish {
-namespace {
-
-// To name a correction again is to apply it anew, unless the table has lost it. That must be found
-// out before the upload, which puts it right.
-class LostCorrections {
- public:
-  LostCorrections(Table& table, const PublishRequest& request, Publication& publication)
-      : table_(table), request_(request), publication_(publication) {}
-
-  // Thread-safe.
-  Result<bool> Notice(const StagedFile& file) {
-    const std::optional<Snapshot>& start = publication_.head();
-    const bool may_apply_again =
-        !request_.keys.upsert_by.empty() && (!request_.append || request_.allow_duplicates);
-    if (!may_apply_again || !start || file.from_folder) return false;
-    LACUNA_ASSIGN(const bool is_lost, HasLost(table_, start->root, file));
-    if (is_lost) any_ = true;
-    return is_lost;
-  }
-
-  bool any() const { return any_; }
-
-  // What is left of the request once they are uploaded.
-  Result<PublishRequest> Rest(const Workspace& workspace) const {
-    LACUNA_TRY(publication_.CheckMended());
-    workspace.note(
-        "the table had lost this correction, so it is stored again and not applied anew");
-    PublishRequest rest = request_;
-    TakeOnlyNewFiles(rest);
-    return rest;
-  }
-
- private:
-  Table& table_;
-  const PublishRequest& request_;
-  Publication& publication_;
-  std::atomic<bool> any_ = false;
-};
-
-}  // namespace
 
 Result<Outcome> Publish(Table& table, const PublishRequest& request, const Workspace& workspace) {
   Publication publication(table, request, workspace);
@@ -77,10 +35,9 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   }
 
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
-  LostCorrections lost(table, request, publication);
+
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
-    LACUNA_ASSIGN(const bool is_lost, lost.Notice(file));
-    if (is_lost || (retry && named)) return publication.UploadsAgain(file);
+    if (retry && named) return publication.UploadsAgain(file);
     if (retry) return true;
     LACUNA_ASSIGN(const bool is_new, publication.CheckEarly(file));
     return is_new ? Result<bool>(true) : publication.UploadsAgain(file);
@@ -91,11 +48,6 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   Problems bad_files;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, bad_files));
   LACUNA_TRY(bad_files.ToStatus());
-  if (lost.any()) {
-    LACUNA_ASSIGN(const PublishRequest rest, lost.Rest(workspace));
-    return Publish(table, rest, workspace);
-  }
-  if (!retry) LACUNA_TRY(publication.CheckNoneIsUnapplied());
   publication.HoldForFollowers();
 
   publication.StartWriting();
@@ -123,7 +75,7 @@ Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
   publication.ReadKeysFromDisk();
   Rehearsal rehearsal;
   rehearsal.verdict = publication.DraftOn(publication.head(), problems).status();
-  if (rehearsal.verdict.ok()) rehearsal.verdict = publication.CheckNoneIsUnapplied();
+
   rehearsal.files_read = publication.files().size();
   if (!rehearsal.verdict.ok() && !request.keys.upsert_by.empty()) return rehearsal;
   LACUNA_ASSIGN(const std::vector<const StagedFile*> added, publication.NewFiles());
@@ -156,23 +108,16 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   LACUNA_TRY(publication.basis_status());
   ResumeLog log(workspace, table.name(), publication.PathsDigest());
   // Names and types are judged by the commit, which may remove what is in their way.
-  LostCorrections lost(table, request, publication);
-  const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
-    LACUNA_ASSIGN(const bool is_lost, lost.Notice(file));
-    return is_lost ? publication.UploadsAgain(file) : true;
-  };
+
+  const auto should_upload = [](const StagedFile&) { return true; };
   if (request.spread.value_or(false)) {
     LACUNA_TRY(publication.StartSpreading());
   }
   Problems problems;
   LACUNA_TRY(publication.StageInputs({.should_upload = should_upload, .log = &log}, problems));
   LACUNA_TRY(problems.ToStatus());
-  if (lost.any()) {
-    LACUNA_ASSIGN(const PublishRequest rest, lost.Rest(workspace));
-    return Stage(table, rest, list, workspace);
-  }
   LACUNA_TRY(publication.CheckFitsOneList());
-  LACUNA_TRY(publication.CheckNoneIsUnapplied());
+
   StagedListEncoder encoder;
   std::string bytes = StagedListEncoder::Begin(table.name());
   for (const StagedFile& file : publication.files()) bytes += encoder.Add(file);

@@ -32,14 +32,18 @@ struct PublishRequest {
   std::vector<GivenList> other_lists;  // of the other tables in the same commit
   std::vector<std::string> remove;     // a name that ends in '/' stands for every file below it
   std::vector<std::string> replace;    // likewise, and the files take the place of these
+  std::vector<std::string> growing;    // Each is taken out, and its file goes last, unrecorded.
+  bool keep_name = false;              // The files are named into the one scope of `replace`.
   bool append = false;                 // The files go last, and only new ones beside a removal.
   std::string before;                  // The same, but they go before the file of this name.
   TypedCommand typed;
   // More removals, each with the id of the file that a list's author saw under that name. See
   // Removal.
   std::map<std::string, std::optional<Digest>> resolved_removals;
-  bool split_compacted = false;  // remove a merged file's rows by copying the rest
-  std::string delete_where;      // see Change
+  std::string delete_where;   // see Change
+  std::string replace_where;  // likewise, and the files have only such rows
+  bool by_values = false;     // The table goes by values from now on: see change/scopes.h.
+  bool reapply = false;       // An upsert applies even files whose bytes the table knows.
   Change::Keys keys;
   std::optional<bool>
       mark;  // Whether deleted rows are marked or erased, which the table then remembers.
@@ -54,7 +58,6 @@ struct PublishRequest {
   bool replace_all = false;
   bool allow_duplicates = false;  // add a file even if the table has its bytes under another name
   bool plain_files = false;       // take files even from a table format's folder
-  bool leave_moved_rows = false;  // see change/moved_rows.h
   Rulings rulings;
   ColumnEdits columns;
   std::map<std::string, std::string> partition_types;  // by folded name
@@ -77,7 +80,7 @@ struct PublishRequest {
   struct Unmended {
     std::vector<std::string> removals;
     bool lacked_append = false;
-    bool allowed_duplicates = false;
+
   } unmended;
   // Completes or refuses the change once the files are staged. No file is judged before that.
   std::function<Status(Change&)> amend;

@@ -6,6 +6,7 @@
 #include "format/rows/evaluator.h"
 #include "format/tree/tree_edit.h"
 #include "publish/change/marking.h"
+#include "publish/change/scopes.h"
 #include "publish/columns/passed_names.h"
 #include "publish/head/history.h"
 #include "publish/head/used_lists.h"
@@ -26,6 +27,7 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   };
   keep(kKeepEncodingProperty);
   keep(kMarksProperty);
+  keep(kGoesByProperty);
   const SortOrder order = SortOrder::Of(head.properties);
   if (order == SortOrder::Of(draft.properties)) return;
   if (!order.keys.empty() &&

@@ -1,4 +1,5 @@
-// Which of a command's files a table takes. docs/publishing.md states these rules.
+// Which of a command's files a table takes. docs/publishing.md states these rules, and
+// journal/names-or-values.md gives the reasons.
 #pragma once
 
 #include <cstdint>
@@ -12,30 +13,24 @@ enum class Verdict : uint8_t {
   kTake,
   // It is left out.
   kPresent,   // The table has this very file.
-  kRecorded,  // The table has its bytes, or has had them.
-  kRepeated,  // An equal file of the command is taken.
+  kRecorded,  // The table has had this name with these bytes.
+  kAlias,     // The table records its name as another one for the file with its bytes.
   // The command is refused.
   kNameInUse,
-  kNameReserved,        // It may correct the file that was rewritten, or be new.
-  kPartlyThere,         // The table may have some of its rows.
-  kMayBeNew,            // It has the bytes of a gone file, and may be a copy of that, or new data.
-  kLeavesGap,           // It is to be skipped, but rows would leave to make room for it.
-  kWouldDouble,         // It is to replace other rows, but the table keeps its bytes.
-  kExportedTwice,       // The table that it came from may have had those rows twice.
-  kNewInRemovedFolder,  // It may be meant to stay, or to leave with the others.
-  kMayComeBack,         // It was taken out, and may be asked for or only be lying there.
-  kWasRolledBack,       // It may be why the table was rolled back, or only have gone along.
-  kMayBeBackup,         // It may be a growing file that was closed, or a copy of what is corrected.
-  kTwoReadings,         // --append would leave it out, and --replace would take it.
+  kNameFolded,     // It may correct the rows that its name once had, or be new.
+  kMayBeCopy,      // It has known bytes under a new name, and may be a copy or new data.
+  kWouldDouble,    // It is to replace other rows, but the table keeps its bytes.
+  kWasTakenOut,    // It is named, and may be asked back or only have matched a shell's `*`.
+  kWasRolledBack,  // It may be why the table was rolled back, or only have gone along.
+  kLeavesGap,      // It is to be skipped as rolled back, but rows would leave to make room for it.
+  kWasApplied,     // An upsert may be meant to apply it again, or only have found it in its folder.
+  kExported,       // The table may have its rows under other names.
+  kMayBeOriginal,  // Likewise.
+  kOutsideScope,   // It would take the place of rows, and a later replacement would overlook it.
+  kUnplaced,       // It may be meant to take the place of what leaves, or to be added.
 };
 
 inline bool Refuses(Verdict verdict) { return verdict >= Verdict::kNameInUse; }
-
-// Whether the command is given files that the table keeps as they are, as is a job's whole folder.
-bool HasStandingFiles(const Command& command);
-
-// Whether the file has a new name outside the scope, and bytes that --replace takes or took out.
-bool IsCopyOfScope(const Command& command, const File& file);
 
 // One verdict for each file. A pure function.
 std::vector<Verdict> Judge(const Command& command);

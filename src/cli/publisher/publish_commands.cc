@@ -14,6 +14,7 @@
 #include "format/columns/partition.h"
 #include "format/token.h"
 #include "format/tree/tree.h"
+#include "publish/change/scopes.h"
 #include "publish/deletion/key_list.h"
 #include "publish/loss/mending.h"
 #include "publish/publish.h"
@@ -28,7 +29,7 @@ using publish::Outcome;
 struct PublishArguments : TableArguments {
   publish::PublishRequest request;
   Path remove_list;
-  Path replace_list;
+
   Path key_list;
   std::vector<std::string> partition_types;
   Path stage;
@@ -150,7 +151,9 @@ Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
   std::optional<publish::Snapshot>& start = arguments.request.start;
   // A removal takes only the file that the command saw when it began, however often it starts.
   const publish::PublishRequest& request = arguments.request;
-  const bool has_scope = !request.remove.empty() || !request.replace.empty() || request.replace_all;
+  const bool has_scope = !request.remove.empty() || !request.replace.empty() ||
+                         !request.growing.empty() || !request.replace_where.empty() ||
+                         request.replace_all;
   if (!request.remove.empty()) {
     LACUNA_ASSIGN(start, table.OnLiveHead([&] { return table.Head(); }));
   }
@@ -167,8 +170,40 @@ Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
   }
 }
 
+// The flags of 0.5.0 that relied on tracing rows from file to file.
+Status RefuseRetiredFlags(const publish::TypedCommand& typed) {
+  for (const auto& [flag, value] : typed.words) {
+    std::string way;
+    if (flag == "--replace-list") {
+      way = std::format(
+          "Give --replace for each name or folder, or say which rows the files "
+          "replace: `{}`",
+          publish::WithCondition(typed.Without({flag}), false).Text());
+    } else if (flag == "--leave-moved-rows") {
+      way = std::format("Without it, the command says what to type if rows have moved: `{}`",
+                        typed.Without({flag}).Text());
+    } else if (flag == "--copies" && value == publish::kTakeThem) {
+      publish::TypedCommand growing = typed.Without({flag});
+      for (publish::TypedCommand::Word& word : growing.words) {
+        if (word.flag == "--replace" && !word.value.ends_with('/')) word.flag = "--growing";
+      }
+      way = std::format(
+          "--allow-duplicates takes equal files, and --growing names a file that "
+          "grows until it is closed under another name: `{}`",
+          growing.Text());
+    } else {
+      continue;
+    }
+    return Fail(Code::kInvalid, Reason::kOutsideScope,
+                "{}{} is no longer supported. {} [outside_scope]", flag,
+                flag == "--copies" ? " take" : "", way);
+  }
+  return {};
+}
+
 Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   publish::PublishRequest& request = arguments.request;
+  LACUNA_TRY(RefuseRetiredFlags(request.typed));
   const auto is_written = [&](const Path& list) {
     return publish::AbsolutePath(list) == publish::AbsolutePath(arguments.stage);
   };
@@ -178,9 +213,6 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   if (!arguments.remove_list.empty()) {
     LACUNA_TRY(ReadRemoveList(session.table(), arguments.remove_list, request.remove));
   }
-  if (!arguments.replace_list.empty()) {
-    LACUNA_TRY(ReadRemoveList(session.table(), arguments.replace_list, request.replace));
-  }
   if (!arguments.key_list.empty()) {
     LACUNA_ASSIGN(request.keys.list, ReadKeyList(arguments.key_list));
     request.keys.folders = publish::KeyFoldersOf(arguments.key_list, request.base);
@@ -188,12 +220,13 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   if (arguments.no_sort || !arguments.sort.keys.empty()) request.sort_by = arguments.sort.keys;
   request.row_group_rows = arguments.sort.row_group_rows;
   const bool needs_no_file =
-      !request.replace_all && request.keys.upsert_by.empty() &&
-      (request.replace.empty() || !arguments.stage.empty()) &&
-      !(request.remove.empty() && request.replace.empty() && request.columns.empty() &&
-        arguments.partition_types.empty() && request.delete_where.empty() && !request.sort_by &&
-        request.row_group_rows == 0 && (!request.spread || !arguments.stage.empty()) &&
-        !request.keep_encoding && request.keys.list.empty() && !request.mark);
+      !request.replace_all && request.keys.upsert_by.empty() && request.growing.empty() &&
+      ((request.replace.empty() && request.replace_where.empty()) || !arguments.stage.empty()) &&
+      !(request.remove.empty() && request.replace_where.empty() && !request.by_values &&
+        request.replace.empty() && request.columns.empty() && arguments.partition_types.empty() &&
+        request.delete_where.empty() && !request.sort_by && request.row_group_rows == 0 &&
+        (!request.spread || !arguments.stage.empty()) && !request.keep_encoding &&
+        request.keys.list.empty() && !request.mark);
   if (request.paths.empty() && request.staged_lists.empty() && !needs_no_file) {
     throw CLI::RequiredError("PATH");  // CLI11 turns this into a usage error.
   }
@@ -231,6 +264,8 @@ std::array<CLI::Option*, 3> AddDeletions(CLI::App& command, PublishArguments& ar
                                  "Add the files, and delete the rows that have their rows' keys")
                             ->check(given)
                             ->excludes(where, list);
+  command.add_flag("--reapply", request.reapply, "Upsert even files whose bytes the table has had")
+      ->needs(upsert);
   CLI::Option* mark = command.add_flag_callback(
       "--mark", [&request] { request.mark = true; },
       "Mark deleted rows and write no file again, now and in later commands");
@@ -251,24 +286,37 @@ void AddOperations(CLI::App& command, PublishArguments& arguments) {
                "Take out the files that FILE names, one a line; trailing spaces are ignored"),
       AddValue(command, "--replace", "NAME", request.replace,
                "Put the files in the place of this one, or of the folder NAME/"),
-      AddValue(command, "--replace-list", "FILE", arguments.replace_list,
-               "Put the files in the place of those that FILE names")};
-  CLI::Option* append = command.add_flag("--append", request.append,
-                                         "Put the files last; beside a removal, add only new ones");
-  CLI::Option* before = AddValue(command, "--before", "NAME", request.before,
-                                 "Like --append, but put the files before this one")
-                            ->excludes(append);
+      AddValue(command, "--growing", "NAME", request.growing,
+               "Take this file out, and put its present state last, after the other new files")
+          ->check([](const std::string& name) {
+            return name.ends_with('/') ? "it names a file, and no folder" : "";
+          })};
+  command
+      .add_flag("--keep-name", request.keep_name,
+                "Name the file as the one that it replaces, or name the files into that folder")
+      ->needs("--replace");
+  CLI::Option* replace_where =
+      AddValue(command, "--replace-where", "SQL", request.replace_where,
+               "Put the files in the place of the rows for which this condition holds")
+          ->check([](const std::string& text) { return text.empty() ? "it is empty" : ""; });
+  command.add_flag("--by-values", request.by_values,
+                   "Allow --upsert-by and --replace-where from now on, in place of --replace NAME");
+  CLI::Option* append = command.add_flag(
+      "--append", request.append, "Put the files last, and pass over those that the table has had");
+  CLI::Option* before =
+      AddValue(command, "--before", "NAME", request.before, "Put the files before this one")
+          ->excludes(append);
   CLI::Option* replace_all =
       command
           .add_flag("--replace-all", request.replace_all,
                     "Take out every file first, and start the columns afresh")
-          ->excludes(append, before);
+          ->excludes(append, before, replace_where);
   const auto deletions = AddDeletions(command, arguments);
   CLI::Option* based_on = AddValue(command, "--based-on", "VERSION", request.based_on,
                                    "Fail if what is being replaced has changed since this version");
-  for (CLI::Option* scope : scopes) scope->excludes(replace_all);
+  for (CLI::Option* scope : scopes) scope->excludes(replace_all, replace_where);
   for (CLI::Option* deletion : deletions) {
-    deletion->excludes(replace_all, based_on);
+    deletion->excludes(replace_all, replace_where, based_on);
     for (CLI::Option* scope : scopes) deletion->excludes(scope);
   }
 }
@@ -294,23 +342,21 @@ void AddPublishOptions(CLI::App& command, PublishArguments& arguments) {
   AddValue(command, "--staged", "LIST", request.staged_lists,
            "Also add the files of a list that --stage wrote");
   AddOperations(command, arguments);
-  command.add_flag("--split-compacted", request.split_compacted,
-                   "Remove even a file that was merged, by writing the merged one again");
+  // Hidden. A merged file is now always cut when need be, and RefuseRetiredFlags explains the rest.
+  command.add_flag("--split-compacted")->group("");
+  command.add_flag("--leave-moved-rows")->group("");
+  command.add_option("--replace-list")->group("");
   AddValue(command, "--drop-column", "NAME", request.columns.drop,
            "Drop a column, and leave it out of later files too");
   AddValue(command, "--add-column", "NAME", request.columns.add,
            "Let a name that was dropped or renamed start a new column");
   AddColumnChangeOptions(command, request.columns);
   command.add_flag("--allow-duplicates", request.allow_duplicates,
-                   "Add a file even if the table has the same bytes under another name");
-  command.add_flag(
-      "--leave-moved-rows", request.leave_moved_rows,
-      "Remove or replace even if an upsert or a rewrite has put some of the rows elsewhere");
+                   "Go on even if the table may then have some rows twice");
   const CLI::IsMember rulings({publish::kTakeThem, publish::kSkipThem});
-  AddValue(command, "--copies", "WHAT", request.rulings.copies,
-           "For a folder's file with a replaced one's bytes: take a growing file that was closed, "
-           "or skip a backup, even of a removed file")
-      ->check(rulings);
+  AddValue(command, "--copies", "skip", request.rulings.copies,
+           "Keep out, for good, files with known bytes under new names")
+      ->check(CLI::Validator(rulings).description(""));
   AddValue(command, "--rolled-back", "WHAT", request.rulings.rolled_back,
            "Take or skip a folder's files that a rollback took out")
       ->check(rulings);
@@ -352,13 +398,15 @@ void AddPublish(CLI::App& app) {
       app, "publish", "Make a new version of a table from Parquet files, and print its token",
       "lacuna publish ticks 2027-01-05T09.parquet\n"
       "lacuna publish ticks lake/ --dry-run\n"
-      "lacuna publish ticks fixed/09.parquet --replace 09.parquet\n"
+      "lacuna publish ticks fixed.parquet --replace 09.parquet --keep-name\n"
+      "lacuna publish ticks lake/ --growing open.parquet\n"
       "lacuna publish ticks lake/ --append --remove day=1/\n"
       "lacuna publish ticks 2027-01-05T10.parquet --sort-by sym,ts\n"
       "lacuna publish ticks --delete-where \"sym = 'TEST'\"\n"
       "lacuna publish ticks --delete-keys busted.csv --mark\n"
-      "lacuna publish ticks fixes.parquet --upsert-by trade_id\n"
-      "lacuna publish ticks sorted/ --replace-list old.txt --based-on ticks@41\n"
+      "lacuna publish ticks fixes.parquet --upsert-by trade_id --by-values\n"
+      "lacuna publish ticks day.parquet --replace-where \"day = 5\" --by-values\n"
+      "lacuna publish ticks sorted/ --replace day=5/ --keep-name --based-on ticks@41\n"
       "lacuna publish ticks lake/2026 --base lake --stage 2026.staged",
       *arguments, [arguments, &app](PublisherSession& session) {
         arguments->request.typed = AsTyped(*app.get_subcommand("publish"), arguments->table);

@@ -12,9 +12,8 @@
 #include "cli/publisher/check_command.h"
 #include "cli/tier_options.h"
 #include "format/token.h"
-#include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
-#include "publish/change/moved_rows.h"
+#include "publish/change/scopes.h"
 #include "query/inspect/bind.h"
 #include "query/inspect/blooms.h"
 #include "query/inspect/evaluator.h"
@@ -88,11 +87,7 @@ Result<std::vector<format::FileEntry>> SelectFiles(const format::Root& root,
   }
   LACUNA_ASSIGN(std::vector<format::FileEntry> files, format::ListFiles(root.tree, pages, keep));
   if (selection.prefix.empty()) return files;
-  LACUNA_ASSIGN(auto holders, format::HoldersOfPrefix(root.tree, pages, selection.prefix));
-  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, pages));
-  LACUNA_ASSIGN(const auto heirs,
-                publish::FindHeirsOutside(root, pages, contents, selection.prefix));
-  for (const auto& [name, holder] : heirs) holders.insert(holder);
+  LACUNA_ASSIGN(const auto holders, publish::FindHoldersOf(root, pages, selection.prefix));
   std::erase_if(files, [&](const auto& file) { return !holders.contains(file.name); });
   return files;
 }

@@ -118,8 +118,7 @@ class Renumbering {
 
 Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
                           std::span<const Succession> successions,
-                          std::span<const Correction> corrections,
-                          std::span<const NewAnchor> anchors) {
+                          std::span<const Correction> corrections) {
   const Renumbering renumbering(rows_before, successions);
   Moves::Builder after;
   uint64_t reached = 0;  // the new anchor just behind the last stretch
@@ -128,8 +127,8 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
         std::ranges::lower_bound(corrections, rows.first, {}, &Correction::old_index),
         std::ranges::lower_bound(corrections, rows.end(), {}, &Correction::old_index));
     if (move == nullptr) {
-      for (const auto& [old_index, new_index, old_file, count, new_home] : own)
-        after.Add({new_index, count}, renumbering.Anchor(old_index + 1, old_file), old_file);
+      for (const auto& [old_index, new_index, old_file] : own)
+        after.Add({new_index, 1}, renumbering.Anchor(old_index + 1, old_file), old_file);
       reached = renumbering.Anchor(rows.end(), "");
       continue;
     }
@@ -139,25 +138,14 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
     if (!renumbering.IsAdrift(move->anchor, home) || before.Taking({move->anchor - 1, 1}).empty())
       reached = renumbering.Anchor(move->anchor, home);
     const uint64_t anchor = reached;
-    const auto add = [&](const NewAnchor& some) {
-      renumbering.ForEachKept(some.rows,
-                              [&](Run kept) { after.Add(kept, some.anchor, some.home); });
-    };
     const auto keep = [&](uint64_t first, uint64_t end) {
-      const auto start_of = [](const NewAnchor& one) { return one.rows.first; };
-      for (auto one = std::ranges::lower_bound(anchors, first, {}, start_of);
-           one != anchors.end() && one->rows.first < end; ++one) {
-        add({{first, one->rows.first - first}, anchor, home});
-        add(*one);
-        first = one->rows.end();
-      }
-      add({{first, end - first}, anchor, home});
+      renumbering.ForEachKept({first, end - first},
+                              [&](Run kept) { after.Add(kept, anchor, home); });
     };
     uint64_t next = rows.first;
     for (const Correction& correction : own) {
       keep(next, correction.old_index);
-      after.Add({correction.new_index, correction.count}, anchor,
-                correction.new_home.empty() ? std::string_view(home) : correction.new_home);
+      after.Add({correction.new_index, 1}, anchor, home);
       next = correction.old_index;
     }
     keep(next, rows.end());

@@ -35,22 +35,12 @@ struct Correction {
   uint64_t old_index = 0;
   uint64_t new_index = 0;
   std::string_view old_file;  // as it was published
-  uint64_t count = 1;         // A moved row's place may take several.
-  std::string_view new_home;  // if they are a whole file, which is at home there from now on
-};
-
-// Moved rows that stay, and stand among the rows of a new file from now on.
-struct NewAnchor {
-  Marks::Run rows;  // by old index, and all of one move
-  uint64_t anchor = 0;
-  std::string_view home;
 };
 
 // Every row that stays keeps its order among the others, unless its file is cut into pieces that
 // change that. The successions are in the files' order, and the rest by old index.
 Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
                           std::span<const Succession> successions,
-                          std::span<const Correction> corrections,
-                          std::span<const NewAnchor> anchors = {});
+                          std::span<const Correction> corrections);
 
 }  // namespace lacuna::format

@@ -133,8 +133,8 @@ Result<bool> ReplacementWasApplied(Table& table, const format::Root& head, const
     // Replacing a file with itself is no retry if that sorts it, or brings rows or values back.
     // Of a merged file the entry can't tell.
     if (others.erase(names[i]) == 0 || !named) continue;
-    if (change.files[i].intent.appends || named->absorbed ||
-        named->entry.state() != change.files[i].entry.state() ||
+    const bool moves = change.files[i].intent.appends && !change.growing.contains(names[i]);
+    if (moves || named->absorbed || named->entry.state() != change.files[i].entry.state() ||
         GivesMore(head, change.columns, change.files[i], named->entry)) {
       return false;
     }
@@ -164,7 +164,7 @@ Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Ch
   const auto is_appended = [](const StagedFile& file) {
     return file.intent.appends && file.from_folder;
   };
-  if (std::ranges::any_of(change.files, is_appended)) return false;
+  if (!change.replaces_rows && std::ranges::any_of(change.files, is_appended)) return false;
   LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, head, change, {}));
   if (change.files.empty() || arrivals.present.size() != change.files.size()) return false;
   LACUNA_ASSIGN(const Lookups found,
@@ -182,7 +182,8 @@ Result<bool> DeletionWasApplied(Table& table, const format::Root& head, const Ch
 
 Result<bool> WasApplied(Table& table, const format::Root& head, const Change& change,
                         const Workspace& workspace) {
-  if (change.upserts()) return change.files.empty();  // It has been narrowed.
+  if (change.upserts())
+    return change.files.empty() && change.aliases.empty();  // It has been narrowed.
   return change.deletes() ? DeletionWasApplied(table, head, change, workspace)
                           : ReplacementWasApplied(table, head, change);
 }

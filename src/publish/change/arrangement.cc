@@ -5,8 +5,10 @@
 #include <ranges>
 #include <set>
 
-#include "publish/change/positions.h"
-#include "publish/change/replacements.h"
+#include "format/moves/move_pages.h"
+#include "publish/change/row_parts.h"
+#include "publish/change/scopes.h"
+#include "publish/merge/deletion.h"
 #include "publish/merge/layout.h"
 #include "publish/merge/merge_files.h"
 
@@ -15,41 +17,44 @@ namespace {
 
 using format::FileEntry;
 
-// A file that loses some or all of its rows.
+// A file that loses some or all of its rows, or that gets new files between its parts.
 struct Holder {
   format::Page::Name record;
-  std::set<std::string> leaving;  // files that were merged into it
+  std::set<std::string> leaving;    // files that were merged into it
+  std::set<std::string> followers;  // likewise, which --before names
+  FileEntry entry;                  // if it has either
   MergedLayout layout;
 };
 
 class Arranger {
  public:
   Arranger(Table& table, const format::Root& head, const format::Root& draft, const Change& change,
-           const Removed& removed, format::TreeEdit& edit)
+           const Removed& removed, const Workspace& workspace, format::TreeEdit& edit)
       : table_(table),
         head_(head),
         draft_(draft),
         change_(change),
         removed_(removed),
+        workspace_(workspace),
         edit_(edit) {}
 
-  Result<Arranged> Run(const Arrivals& arrivals, std::vector<FileEntry> entries,
-                       const Workspace& workspace) {
-    LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty()));
-    const std::vector<rules::Published> leaving = ListLeaving(holders);
-    LACUNA_ASSIGN(const auto places,
-                  FindPositions(table_, head_, change_, removed_, arrivals, leaving, entries));
-    LACUNA_TRY(NoteReplacements(table_, head_, change_,
-                                {removed_, arrivals, leaving, entries, places}, workspace,
-                                edit_.notes));
+  Result<Arranged> Run(const Arrivals& arrivals, std::vector<FileEntry> entries) {
+    std::set<std::string> followers;
+    for (const StagedFile* file : arrivals.files) {
+      if (!file->before.empty()) followers.insert(file->before);
+    }
+    LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty(), followers));
+    LACUNA_ASSIGN(const auto leavers, FindLeavers(arrivals, holders));
     std::map<std::string, std::vector<FileEntry>> before;
-    for (const auto& [i, old] : places) {
-      const std::string& next = arrivals.links.at(entries[i].name).file->before;
-      if (old) {
-        made_.leavers[entries[i].name] = leaving[*old].name;
-        arrivals_[leaving[*old].name].push_back(std::move(entries[i]));
+    for (FileEntry& entry : entries) {
+      const std::string& next = arrivals.by_name.at(entry.name)->before;
+      if (const auto leaver = leavers.find(entry.name); leaver != leavers.end()) {
+        made_.leavers.insert(*leaver);
+        arrivals_[leaver->second].push_back(std::move(entry));
+      } else if (next.empty() || change_.growing.contains(entry.name)) {
+        edit_.append.push_back(std::move(entry));
       } else {
-        (next.empty() ? edit_.append : before[next]).push_back(std::move(entries[i]));
+        (followers.contains(next) ? before : arrivals_)[next].push_back(std::move(entry));
       }
     }
     edit_.forget = removed_.emptied_parts;
@@ -59,21 +64,89 @@ class Arranger {
         return WithContext(holder.record.name, status.error());
     }
     for (auto& [name, files] : before) {
-      if (const Status status = PutBefore(name, std::move(files)); !status.ok())
-        return WithContext("--before " + name, status.error());
+      LACUNA_TRY(PutBefore(name, std::move(files)));
     }
     return std::move(made_);
   }
 
  private:
+  // Whether the file is a correction, whose rows stand elsewhere than it is stored.
+  Result<bool> StandsElsewhere(const std::string& name) {
+    if (!head_.tree.moves) return false;
+    if (!moves_) {
+      LACUNA_ASSIGN(moves_, format::LoadMoves(head_.tree, table_));
+    }
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&name, 1}));
+    const format::NamedFile named = found.front().value_or(format::NamedFile());
+    LACUNA_ASSIGN(const auto located, LocateFiles(head_.tree, table_, {&named.entry.name, 1}));
+    const format::Marks::Run all{located.front().rows_before, named.entry.live_rows()};
+    const format::Moves& moves = moves_.value();
+    if (all.count == 0 || moves.Taking(all).empty()) return false;
+    // A merged file stands where its first row does.
+    format::Marks rows = format::Marks::OfRuns({{0, IsMergedName(name) ? 1 : all.count}});
+    if (named.absorbed) {
+      const Part part{name, named.id};
+      LACUNA_ASSIGN(rows, LiveRowsOf(table_, named.entry, {&part, 1}, workspace_.temp_dir));
+    }
+    rows = rows.Shifted(all.first);
+    return std::ranges::any_of(rows.runs(), [&](auto run) { return !moves.Taking(run).empty(); });
+  }
+
+  // For --replace-where. It is empty if no row leaves.
+  Result<std::optional<std::string>> FindFirstEmptied(std::span<const std::string> leaving) {
+    std::string first_cut;
+    for (const std::string& name : leaving) {
+      LACUNA_ASSIGN(const bool is_correction, StandsElsewhere(name));
+      if (is_correction) continue;
+      if (!removed_.thinned.contains(name)) return std::optional(name);
+      if (first_cut.empty()) first_cut = name;
+    }
+    // A rehearsal does not find out which parts of a merged file are emptied.
+    if (removed_.rows == 0 || !change_.remover->is_writing()) return std::nullopt;
+    return Fail(
+        Code::kConflict, Reason::kPlaceInDoubt,
+        "nothing was committed: the rows to replace are only parts of files, or corrections, "
+        "so no file's place in the table's order becomes free. To put the new files last: "
+        "`{}`. To put them before another file: `{}` [place_in_doubt]",
+        change_.typed.With("--append").Text(),
+        change_.typed.With("--before", first_cut.empty() ? "NAME" : first_cut).Text());
+  }
+
+  // By the name of each new file that takes the place of one that leaves, the name of that one.
+  Result<std::map<std::string, std::string>> FindLeavers(const Arrivals& arrivals,
+                                                         std::span<const Holder> holders) {
+    const std::vector<std::string> leaving = ListLeaving(holders);
+    const std::set<std::string_view> all(leaving.begin(), leaving.end());
+    rules::PlaceComparer places(head_.columns, change_.columns.rename);
+    const Terms terms(change_.terms, places);
+    std::map<std::optional<size_t>, std::string> firsts;  // by term
+    for (const std::string& name : leaving) firsts.emplace(terms.Of(name), name);
+    const auto is_placed = [](const StagedFile* file) { return file->intent.appends; };
+    std::optional<std::string> emptied;
+    if (change_.replaces_rows && !std::ranges::all_of(arrivals.files, is_placed)) {
+      LACUNA_ASSIGN(emptied, FindFirstEmptied(leaving));
+    }
+    std::map<std::string, std::string> leavers;
+    for (const auto& [name, file] : arrivals.by_name) {
+      const auto known = change_.predecessors.find(name);
+      const auto term = arrivals.terms.find(name);
+      if (is_placed(file)) continue;
+      if (known != change_.predecessors.end() && all.contains(known->second)) {
+        leavers.insert(*known);
+      } else if (term != arrivals.terms.end() && firsts.contains(term->second)) {
+        leavers[name] = firsts.at(term->second);
+      } else if (emptied) {
+        leavers[name] = *emptied;
+      }
+    }
+    return leavers;
+  }
+
+  // For one of the version's own files.
   Status PutBefore(const std::string& name, std::vector<FileEntry> files) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&name, 1}));
     const std::optional<format::NamedFile>& named = found.front();
-    if (!named) {
-      return Fail(Code::kNotFound, Reason::kNoSuchFile,
-                  "the table has no file of that name; `lacuna files` lists them");
-    }
-    if (named->absorbed) return PutInto(named->entry, name, std::move(files));
+    LACUNA_CHECK(named.has_value());
     const auto is_its = [&](const auto& replaced) { return replaced.inputs.front() == name; };
     auto replaced = std::ranges::find_if(edit_.replace, is_its);
     if (replaced == edit_.replace.end()) {
@@ -84,29 +157,21 @@ class Arranger {
     return {};
   }
 
-  // Cuts a merged file before one of its parts.
-  Status PutInto(const FileEntry& merged, const std::string& part, std::vector<FileEntry> files) {
-    const auto is_its = [&](const auto& replaced) {
-      return replaced.inputs.front() == merged.name;
-    };
-    Holder holder;
-    if (change_.split && std::ranges::none_of(edit_.replace, is_its) &&
-        !removed_.thinned.contains(merged.name)) {
-      LACUNA_ASSIGN(holder.layout, LayOutMerged(table_, head_.tree, merged, {part}));
+  // Empty unless the file that --before names was merged into another, whose name this then is.
+  Result<std::string> FindFollower(const std::string& name) {
+    LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&name, 1}));
+    const std::optional<format::NamedFile>& named = found.front();
+    if (!named) {
+      return Fail(Code::kNotFound, Reason::kNoSuchFile,
+                  "--before {}: the table has no file of that name; `lacuna files` lists them",
+                  name);
     }
-    if (holder.layout.parts.empty()) {
-      return Fail(Code::kConflict, Reason::kFileCompacted,
-                  "a compaction has merged that file into '{}'; give --before that name, or cut "
-                  "that file with --split-compacted, in a command that takes nothing out of it",
-                  merged.name);
-    }
-    arrivals_[part] = std::move(files);
-    std::vector<FileEntry> outputs;
-    LACUNA_TRY(Cut(holder, TakeUpdated(merged), {}, outputs));
-    LACUNA_ASSIGN(const auto whole, format::FindFiles(head_.tree, table_, {&merged.name, 1}));
-    edit_.published_ids[merged.name] = whole.front().value_or(format::NamedFile()).id;
-    edit_.replace.push_back({{merged.name}, std::move(outputs)});
-    return {};
+    LACUNA_ASSIGN(const bool is_correction, StandsElsewhere(name));
+    if (!is_correction) return named->absorbed ? named->entry.name : "";
+    return Fail(Code::kConflict, Reason::kPlaceInDoubt,
+                "--before {}: that file is a correction, whose rows stand among those of other "
+                "files; name one of those, or give --append [place_in_doubt]",
+                name);
   }
 
   // The file's entry in the next version, which the edit then no longer updates.
@@ -118,9 +183,16 @@ class Arranger {
     return file;
   }
 
-  // In the table's order.
-  Result<std::vector<Holder>> FindHolders(bool adds) {
+  // In the table's order. It takes the parts of merged files out of `followers`.
+  Result<std::vector<Holder>> FindHolders(bool adds, std::set<std::string>& followers) {
     std::map<std::string, std::set<std::string>> leaving;
+    std::map<std::string, std::set<std::string>> merged_followers;
+    for (const std::string& name : std::set(followers)) {
+      LACUNA_ASSIGN(const std::string merged, FindFollower(name));
+      if (merged.empty()) continue;
+      leaving[merged];
+      merged_followers[merged].insert(followers.extract(name));
+    }
     for (const std::string& name : removed_.whole) leaving[name];
     for (const auto& [name, split] : removed_.splits) {
       for (const Part& part : split.parts) leaving[name].insert(part.name);
@@ -151,31 +223,37 @@ class Arranger {
     std::vector<Holder> holders;
     for (const format::Page::Name* record : records) {
       LACUNA_CHECK(record != nullptr);
-      Holder& holder = holders.emplace_back(*record, leaving.at(record->name));
-      if (holder.leaving.empty()) continue;
+      Holder& holder =
+          holders.emplace_back(*record, leaving.at(record->name), merged_followers[record->name]);
+      std::set<std::string> edges = holder.leaving;
+      edges.insert(holder.followers.begin(), holder.followers.end());
+      if (edges.empty()) continue;
       LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&record->name, 1}));
-      const FileEntry merged = found.front().value_or(format::NamedFile()).entry;
-      LACUNA_ASSIGN(holder.layout, LayOutMerged(table_, head_.tree, merged, holder.leaving));
+      holder.entry = found.front().value_or(format::NamedFile()).entry;
+      LACUNA_ASSIGN(holder.layout, LayOutMerged(table_, head_.tree, holder.entry, edges));
+      if (holder.followers.empty() || !holder.layout.parts.empty()) continue;
+      return Fail(Code::kConflict, Reason::kFileCompacted,
+                  "--before {}: a compaction has merged that file into '{}', which does not tell "
+                  "where it starts; give --before that name",
+                  *holder.followers.begin(), record->name);
     }
     std::ranges::stable_sort(holders, {}, [](const Holder& each) { return each.record.position; });
     return holders;
   }
 
   // The files whose places others may take.
-  std::vector<rules::Published> ListLeaving(std::span<const Holder> holders) const {
-    std::vector<rules::Published> files;
+  std::vector<std::string> ListLeaving(std::span<const Holder> holders) const {
+    std::vector<std::string> names;
     for (const Holder& holder : holders) {
+      const std::string& name = holder.record.name;
       for (const Part& part : holder.layout.parts) {
-        if (holder.leaving.contains(part.name)) files.push_back({part.name, part.id});
+        if (holder.leaving.contains(part.name)) names.push_back(part.name);
       }
-      if (!removed_.splits.contains(holder.record.name)) {
-        files.push_back({holder.record.name, holder.record.id});
-      } else if (holder.layout.parts.empty()) {
-        for (const Part& part : removed_.splits.at(holder.record.name).parts)
-          files.push_back({part.name, part.id});
-      }
+      if (holder.layout.parts.empty() && removed_.splits.contains(name))
+        names.insert(names.end(), holder.leaving.begin(), holder.leaving.end());
+      if (whole_.contains(name) || removed_.thinned.contains(name)) names.push_back(name);
     }
-    return files;
+    return names;
   }
 
   Status Replace(const Holder& holder) {
@@ -184,10 +262,14 @@ class Arranger {
     if (const auto split = removed_.splits.find(name); split != removed_.splits.end()) {
       LACUNA_TRY(Cut(holder, split->second.merged, split->second.parts, outputs));
       edit_.forget.insert(edit_.forget.end(), holder.leaving.begin(), holder.leaving.end());
-    } else if (removed_.thinned.contains(name)) {
+    } else if (!whole_.contains(name)) {
       const auto is_corrected = [&](const std::string& old) { return arrivals_.contains(old); };
-      if (!is_corrected(name) && std::ranges::none_of(holder.leaving, is_corrected)) return {};
-      const FileEntry thinned = TakeUpdated(removed_.thinned.at(name));
+      if (!is_corrected(name) && std::ranges::none_of(holder.leaving, is_corrected) &&
+          holder.followers.empty())
+        return {};
+      const auto cut = removed_.thinned.find(name);
+      const FileEntry thinned =
+          TakeUpdated(cut == removed_.thinned.end() ? holder.entry : cut->second);
       edit_.published_ids[name] = holder.record.id;
       LACUNA_TRY(Cut(holder, thinned, {}, outputs));
     }
@@ -266,7 +348,10 @@ class Arranger {
   const format::Root& draft_;
   const Change& change_;
   const Removed& removed_;
+  const std::set<std::string> whole_{removed_.whole.begin(), removed_.whole.end()};
+  const Workspace& workspace_;
   format::TreeEdit& edit_;
+  std::optional<format::Moves> moves_;                      // of the head, once they are needed
   std::map<std::string, std::vector<FileEntry>> arrivals_;  // by the file that they correct
   Arranged made_;
 };
@@ -277,8 +362,8 @@ Result<Arranged> Arrange(Table& table, const format::Root& head, const format::R
                          const Change& change, const Removed& removed, const Arrivals& arrivals,
                          std::vector<FileEntry> entries, const Workspace& workspace,
                          format::TreeEdit& edit) {
-  return Arranger(table, head, draft, change, removed, edit)
-      .Run(arrivals, std::move(entries), workspace);
+  return Arranger(table, head, draft, change, removed, workspace, edit)
+      .Run(arrivals, std::move(entries));
 }
 
 }  // namespace lacuna::publish

@@ -22,6 +22,10 @@ struct Arranged {
       leavers;  // by the name of a new file that has the place of one
 };
 
+// No place is inferred. Files go last, or where --before says, except that a replacement stands as
+// one block where the first file that it empties stood. Fails with kConflict (place_in_doubt) if it
+// only cuts files.
+//
 // Adds the removals and `entries` to `edit`, which has the updates and the published ids. `head` is
 // the version that is edited, and `draft` has the next one's number and columns.
 Result<Arranged> Arrange(Table& table, const format::Root& head, const format::Root& draft,

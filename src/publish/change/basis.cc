@@ -8,10 +8,10 @@
 #include "format/rollback.h"
 #include "format/tree/added_files.h"
 #include "format/tree/notes.h"
-#include "publish/change/facts.h"
 #include "publish/change/folder_removals.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
+#include "publish/change/scopes.h"
 #include "publish/head/history.h"
 #include "publish/merge/deletion.h"
 #include "publish/record/extent.h"
@@ -59,7 +59,7 @@ class Comparison {
     LACUNA_TRY(CheckFiles());
     if (basis.number == head_.number || !problems_.empty()) return {};
     LACUNA_TRY(CheckFolders());
-    const bool chose_rows = basis.is_staged && change_.deletes();
+    const bool chose_rows = basis.has_chosen_rows && change_.deletes();
     if (!change_.replace_all && !chose_rows) return {};
     // A list that is committed again has seen its own commit.
     LACUNA_ASSIGN(const uint64_t used_at, VersionThatUsed(table_, head_.tree, change_.lists));
@@ -268,13 +268,19 @@ class Comparison {
     LACUNA_ASSIGN(const RowChoice choice, change_.chooser->Choose(draft_, change_));
     LACUNA_ASSIGN(const auto files, format::ListFiles(head_.tree, table_, choice.may_match));
     LACUNA_ASSIGN(const bool some_came, MayChooseLaterRow(choice, files, number, then));
-    if (some_came)
-      return Refuse("the list",
-                    "it may take out rows that another commit has written since it was staged");
+    const char* subject = change_.lists.empty() ? "the command" : "the list";
+    const char* since =
+        change_.lists.empty() || change_.based_on ? "the version that it read" : "it was staged";
+    if (some_came) {
+      return Refuse(
+          subject,
+          std::format("it may take out rows that another commit has written since {}", since));
+    }
     // Rows that are gone already matter only if the files would bring them back.
     const auto is_appended = [](const StagedFile& file) { return file.intent.appends; };
     if (!some_went || number == 0 ||
-        (!change_.upserts() && std::ranges::all_of(change_.files, is_appended)))
+        (!change_.upserts() && !change_.replaces_rows &&
+         std::ranges::all_of(change_.files, is_appended)))
       return {};
     // After --replace-all, the old files have none of today's columns.
     const auto is_older = [&](const format::Column& column) { return column.added_at <= number; };
@@ -284,8 +290,9 @@ class Comparison {
       LACUNA_ASSIGN(const uint64_t after, CountChosen(choice, files));
       if (before == after) return {};
     }
-    return Refuse("the list",
-                  "it may bring back rows that another commit has taken out since it was staged");
+    return Refuse(
+        subject,
+        std::format("it may bring back rows that another commit has taken out since {}", since));
   }
 
   Table& table_;

@@ -5,7 +5,6 @@
 #include <set>
 #include <utility>
 
-#include "format/live.h"
 #include "format/rows/evaluator.h"
 #include "format/tree/appended.h"
 #include "format/tree/name_prefix.h"
@@ -16,15 +15,13 @@
 #include "publish/change/already_done.h"
 #include "publish/change/arrangement.h"
 #include "publish/change/basis.h"
+#include "publish/change/by_values.h"
 #include "publish/change/carried_moves.h"
 #include "publish/change/column_changes.h"
-#include "publish/change/folders_above.h"
 #include "publish/change/marking.h"
-#include "publish/change/moved_keys.h"
-#include "publish/change/moved_rows.h"
 #include "publish/change/removals.h"
+#include "publish/change/scopes.h"
 #include "publish/change/sift.h"
-#include "publish/change/upsert.h"
 #include "publish/columns/passed_names.h"
 #include "publish/input/second_reading.h"
 #include "rules/record/contents.h"
@@ -161,13 +158,6 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
       edit.notes.merge(notes);
     }
   }
-  // An export stands for the table's rows, and its folder's job must still leave the same files
-  // out.
-  if (change.replace_all && change.operation != kSyncOperation &&
-      std::ranges::any_of(change.files, &StagedFile::exported)) {
-    LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(head, table));
-    LACUNA_TRY(contents.PassOnTakenOut(edit.notes));
-  }
   const bool is_foreign = change.operation != kSyncOperation && !change.is_fed &&
                           !change.replace_all && head.properties.contains("sync.columns");
   for (const StagedFile* file : arrivals.files) {
@@ -178,18 +168,28 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   return edit;
 }
 
+// `root` has the files that stay.
+void NoteWhetherFromExport(const Change& change, const Arrivals& arrivals, format::Root& root) {
+  if (root.tree.summary.files > 0 || arrivals.files.empty() || change.based_on) return;
+  root.properties.erase(kFromExportProperty);
+  if (change.operation != kSyncOperation &&
+      std::ranges::any_of(arrivals.files, &StagedFile::exported))
+    root.properties[kFromExportProperty] = "true";
+}
+
 // What a change takes out of the head.
 struct Departures {
   bool applied = false;  // The head has the change already.
   std::vector<Removal> removals;
   Removed removed;
-  Status basis;  // of --based-on
+  Status basis;      // of --based-on
+  std::string mode;  // as ChooseMode gives it
 };
 
 Result<Departures> FindDepartures(Table& table, const format::Root& before, format::Root draft,
-                                  const Change& change, const Workspace& workspace,
-                                  Problems& problems) {
-  Departures found;
+                                  const std::string& mode, const Change& change,
+                                  const Workspace& workspace, Problems& problems) {
+  Departures found{.mode = mode};
   LACUNA_TRY(CheckListsAgree(table, before.tree, change.lists));
   LACUNA_ASSIGN(found.applied, WasApplied(table, draft, change, workspace));
   if (!found.applied) {
@@ -206,13 +206,12 @@ Result<Departures> FindDepartures(Table& table, const format::Root& before, form
   if (change.replace_all) draft.tree = {};
   SetProperties(change, draft);
   // An upsert's keys are checked even if it makes the table.
-  const bool deletes =
-      change.deletes() && !found.applied && (before.number > 0 || change.upserts());
-  LACUNA_ASSIGN(found.removed,
-                deletes ? DeleteRows(table, draft, change, workspace, found.removals)
-                        : FindRemoved(table, draft.tree, change, found.removals, problems));
+  const bool deletes = change.deletes() && !found.applied &&
+                       (change.upserts() ? !change.files.empty() : before.number > 0);
+  LACUNA_ASSIGN(found.removed, deletes ? DeleteRows(table, draft, change, workspace, found.removals)
+                                       : FindRemoved(table, draft.tree, found.removals, problems));
   if (!found.applied && found.basis.ok() && problems.empty()) {
-    LACUNA_TRY(CheckNoMovedRowsStay(table, draft, change, workspace, problems));
+    LACUNA_TRY(CheckScopes(table, draft, mode, change, problems));
     LACUNA_TRY(problems.ToStatus());
   }
   LACUNA_TRY(SetMarks(table, draft.tree, change, found.removed));
@@ -223,13 +222,15 @@ Result<Departures> FindDepartures(Table& table, const format::Root& before, form
 Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot>& head,
                                       Draft draft, const Change& change, Departures departures,
                                       const Workspace& workspace, Problems& problems) {
-  auto& [applied, removals, removed, basis] = departures;
+  auto& [applied, removals, removed, basis, mode] = departures;
   format::Root& root = draft.root;
   const format::Root before = head ? head->root : format::Root();
   if (change.replace_all) root.tree = {};
   root.files_removed = change.replace_all ? before.tree.summary.files : removals.size();
-  LACUNA_ASSIGN(Arrivals arrivals, applied ? Arrivals() : SiftFiles(table, root, change, removals));
+  LACUNA_ASSIGN(Arrivals arrivals,
+                applied ? Arrivals() : SiftFiles(table, root, change, removals, &before));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
+  if (!applied && problems.empty()) CheckScopesAreFilled(root, change, problems);
   const bool same_files = arrivals.files.empty() && removals.empty() && removed.rows == 0 &&
                           removed.thinned.empty() && !change.replace_all;
   if (change.based_on && (!same_files || change.files.empty())) {
@@ -249,10 +250,6 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   LACUNA_ASSIGN(auto entries, AdmitFiles(table, root, schema, change, arrivals.files,
                                          std::bind_front(&Staying::List, &staying), problems));
   SetProperties(change, root);
-  if (problems.empty() && change.operation != kSyncOperation) {
-    const format::Tree edited = change.replace_all ? format::Tree() : before.tree;
-    LACUNA_TRY(CheckFoldersAbove(table, edited, root, arrivals, problems));
-  }
   LACUNA_ASSIGN(const auto changes,
                 JudgeColumnChanges(table, before, root, change, removed, arrivals.files, problems));
   LACUNA_TRY(problems.ToStatus());
@@ -260,17 +257,22 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   if (!change.columns.empty()) LACUNA_TRY(CheckOrderKeepsColumns(root, before, workspace));
   for (const auto& notes : {arrivals.notes, schema.Notes(), changes})
     std::ranges::for_each(notes, workspace.note);
-  if (head && same_files && SameSettings(root, head->root)) return std::nullopt;
+  if (head && same_files && arrivals.aliases.empty() && SameSettings(root, head->root))
+    return std::nullopt;
+  if (!mode.empty()) root.properties[kGoesByProperty] = mode;
+  NoteWhetherFromExport(change, arrivals, root);
 
   root.files_added = entries.size();
   root.operation = OperationOf(change, !entries.empty());
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
+  for (const std::string& name : removed.corrected) edit.notes.insert(rules::NoteOnCut(name));
+  for (const auto& [name, file] : arrivals.by_name) {
+    if (change.is_narrowed) edit.notes.insert(rules::NoteOnCut(name));
+  }
   staying.Update(root, first_new_id, removed, edit);
   LACUNA_ASSIGN(const Arranged arranged, Arrange(table, before, root, change, removed, arrivals,
                                                  std::move(entries), workspace, edit));
-  LACUNA_TRY(NoteKeys(table, before.tree, root, change, arrivals, edit));
-  if (change.upserts() && LiveOf(root)) NoteIdleRows(change, arrivals, removed.rows, edit);
   LACUNA_ASSIGN(format::EditedTree edited, format::EditTree(root.tree, root.columns, edit, table));
   root.tree = std::move(edited.tree);
   draft.pages = std::move(edited.pages);
@@ -303,18 +305,21 @@ Result<std::optional<Draft>> DraftChange(Table& table, const std::optional<Snaps
                                          const Change& change, const Workspace& workspace,
                                          Problems& problems) {
   Draft draft = DraftAfter(table, head);
-  std::optional<Change> upsert;
-  if (change.upserts()) {
-    LACUNA_ASSIGN(upsert, NarrowUpsert(table, draft.root, change, workspace));
-  }
-  const Change& made = upsert ? *upsert : change;
   const format::Root none;
-  LACUNA_ASSIGN(Departures departures, FindDepartures(table, head ? head->root : none, draft.root,
-                                                      made, workspace, problems));
-  if (upsert) {
-    LACUNA_TRY(GiveFreeNames(table, draft.root.tree, departures.removals, *upsert, workspace));
-    upsert->corrected = std::move(departures.removed.corrected);
+  const format::Root& before = head ? head->root : none;
+  LACUNA_ASSIGN(const std::string mode, ChooseMode(table, before, change));
+  std::optional<Change> narrowed;
+  if (change.upserts() || change.replaces_rows) {
+    CheckMode(mode, change, problems);
+    LACUNA_TRY(problems.ToStatus());
+    LACUNA_ASSIGN(narrowed, Narrow(table, draft.root, change, workspace, problems));
+    LACUNA_TRY(problems.ToStatus());
   }
+  const Change& made = narrowed ? *narrowed : change;
+  LACUNA_ASSIGN(Departures departures,
+                FindDepartures(table, before, draft.root, mode, made, workspace, problems));
+  if (narrowed && !departures.applied)
+    LACUNA_TRY(GiveFreeNames(table, draft.root.tree, departures.removals, *narrowed, workspace));
   return Complete(table, head, std::move(draft), made, std::move(departures), workspace, problems);
 }
 

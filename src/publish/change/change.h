@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <map>
-#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -48,8 +47,9 @@ struct Basis {
   };
   uint64_t number = 0;     // of the oldest version that it goes by, or 0 if it found no table
   std::vector<Seen> seen;  // by the command and by each of its lists
-  // Otherwise a condition or a key means the rows that the table has at the commit.
-  bool is_staged = false;
+  // As for a staged list and --replace-where. Otherwise a condition or a key means the rows that
+  // the table has at the commit.
+  bool has_chosen_rows = false;
 };
 
 // A copy of a merged file that lacks some of its parts.
@@ -59,11 +59,19 @@ struct Remnant {
 };
 using Splitter = std::function<Result<Remnant>(const format::FileEntry&, std::span<const Part>)>;
 
+// A name that the table records for the bytes of another file, without taking them again.
+struct Alias {
+  rules::Published file;
+  rules::Place place;
+  Path source;
+  std::string twin;  // the other file's name
+};
+
 // How the user settles the files that a command may or may not mean: kTakeThem, kSkipThem, or
 // empty.
 struct Rulings {
   std::string rolled_back;  // those that a rollback took out
-  std::string copies;       // those with the bytes of a replaced file, under a new name
+  std::string copies;       // those with known bytes under a new name, which can only be skipped
 };
 inline constexpr const char* kTakeThem = "take";
 inline constexpr const char* kSkipThem = "skip";
@@ -86,14 +94,18 @@ struct Change {
   // What `removals` stand for, as it was typed, and whether --replace gave it. A folder ends in
   // '/'.
   std::map<std::string, bool> terms;
+  std::set<std::string> growing;  // those of the terms that --growing gave
   Rulings rulings;
-  bool leaves_moved_rows = false;  // --allow-duplicates: see moved_rows.h
-  Splitter split;                  // if empty, a file that was merged can't be removed
+  bool overrules_folds = false;  // --allow-duplicates: see scopes.h
+  Splitter split;                // may be empty if the change takes nothing out and inserts nothing
   // Rows to delete before the files are added. It goes with no removal, and needs the next two.
   std::string delete_where;
   Keys keys;
-  // Of an upsert, once its rows are found: for each of its files, those whose rows it replaces.
-  std::vector<std::set<rules::Published>> corrected;
+  bool replaces_rows = false;  // The files take the place of those rows: see by_values.h.
+  // For such a change and an upsert, once the files that it passes over have been taken out of it.
+  bool is_narrowed = false;
+  std::vector<Alias> aliases;
+  std::set<std::string> unmatched;  // the names of the files that have no row of `delete_where`
   RowChooser* chooser = nullptr;
   RowRemover* remover = nullptr;
   bool replace_all = false;
@@ -115,10 +127,8 @@ struct Change {
   bool refit_columns = false;                      // not only those from folders: see refit.h
   std::map<std::string, std::string> index_notes;  // written only if a version is made
   bool ends_declared_types = false;  // A source's schema chose the folders' types, and has gone.
-  // By the name of a new file: the leaving one that it is known to be another state of.
+  // By the name of a new file: the leaving one whose place it takes. Other files go last.
   std::map<std::string, std::string> predecessors;
-  // By the name of a new file, where that is known: the only leaving ones whose rows it may have.
-  std::map<std::string, std::shared_ptr<const std::set<std::string>>> forebears;
   std::map<std::string, NewMarks> marks;  // by name, in place of those that a file has
   std::string operation;                  // in place of the usual name
 
@@ -132,10 +142,16 @@ struct Change {
   // The entry in a root's remarks that says which rows it deletes.
   std::pair<std::string, std::string> RemarkOnDeletion() const;
 
-  // The change with only this file, for asking SiftFiles about it. It removes nothing. Where the
-  // other files would decide, this one is then taken.
-  Change Only(StagedFile file) const {
-    return {.files = {std::move(file)}, .terms = terms, .columns = columns, .is_of_one_file = true};
+  // The change with only this file, for asking SiftFiles about it. Where the other files would
+  // decide, this one is then taken.
+  Change Only(StagedFile file, const rules::Intent& intent) const {
+    file.intent = intent;
+    return {.files = {std::move(file)},
+            .terms = terms,
+            .growing = growing,
+            .rulings = rulings,
+            .columns = columns,
+            .is_of_one_file = true};
   }
 };
 

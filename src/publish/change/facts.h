@@ -1,7 +1,6 @@
-// Reading from a version what the rules need to know of a change's files.
+// Reading from a version what rules/judge.h needs to know of a change's files.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -9,33 +8,19 @@
 
 #include "base/result.h"
 #include "publish/change/change.h"
-#include "publish/record/identity.h"
+#include "publish/change/scopes.h"
 #include "rules/command.h"
 #include "rules/record/contents.h"
 
 namespace lacuna::publish {
 
-// The terms of a change, by their places in rules::Command. What it is given must outlive it.
-class Terms {
- public:
-  Terms(const std::map<std::string, bool>& terms, rules::PlaceComparer& places);
-
-  const std::vector<rules::Term>& all() const { return all_; }
-  // The one that stands for a file of this name, however it spells its folders.
-  std::optional<size_t> Of(const std::string& name) const;
-
- private:
-  rules::PlaceComparer& places_;
-  std::vector<rules::Term> all_;
-  std::map<std::string, size_t> names_;
-  std::vector<std::pair<std::string, size_t>> folders_;
-};
-
-// What messages and notes need besides.
+// What the record and the messages need besides.
 struct FileFacts {
   const StagedFile* file = nullptr;
   rules::Place place;
-  rules::Twin twin;
+  std::optional<size_t> term;       // that its name lies in
+  std::string twin;                 // a name that its bytes are known under, if any
+  std::optional<rules::Fold> fold;  // of its name, if that is free
   // Under its name, or else another spelling of it.
   std::optional<std::pair<std::string, format::NamedFile>> namesake;
   bool has_other_values = false;  // from its folders, than that one
@@ -44,11 +29,19 @@ struct FileFacts {
 struct Facts {
   rules::Command command;
   std::vector<FileFacts> files;  // in the order of the command's, which is not the change's
+  bool by_values = false;        // The table goes so. It may be false unless a file is refused.
 };
 
-// `leaving` are the names that the change takes out of `root`, as `contents` knows.
+// `leaving` are the names that the change takes out of `root`.
 Result<Facts> GatherFacts(Table& table, const format::Root& root, const Change& change,
                           const std::set<std::string>& leaving, const Terms& terms,
                           rules::PlaceComparer& places, rules::Contents& contents);
+
+// For a file that replaces rows by their values, if its own name stays in use: that name with 12
+// digits of its id, and then `more`, after its stem.
+std::string SecondName(const StagedFile& file, std::string_view more = {});
+
+// Whether the table may have given the file that name.
+bool IsNameOf(const StagedFile& file, const std::string& name);
 
 }  // namespace lacuna::publish

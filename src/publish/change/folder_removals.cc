@@ -9,7 +9,6 @@
 #include "format/tree/notes.h"
 #include "publish/columns/passed_names.h"
 #include "publish/record/extent.h"
-#include "rules/record/contents.h"
 
 namespace lacuna::publish {
 namespace {
@@ -101,18 +100,6 @@ Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
   return {};
 }
 
-Result<std::set<std::string>> WithUpserts(std::set<std::string> names, const format::Tree& tree,
-                                          format::PageSource& pages, format::Root root) {
-  root.tree = tree;
-  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, pages));
-  LACUNA_ASSIGN(const rules::Contents::Upserts upserts, contents.ListUpserts());
-  for (const auto& [file, corrected] : upserts) {
-    LACUNA_ASSIGN(const auto found, format::FindFiles(tree, pages, {&file.name, 1}));
-    if (found.front().value_or(format::NamedFile()).id == file.id) names.insert(file.name);
-  }
-  return names;
-}
-
 }  // namespace
 
 bool MayHaveValues(const format::Root& draft, rules::PlaceComparer& places,
@@ -165,17 +152,8 @@ Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::P
                 Printable(folder), Printable(places.SpellingOf(folder, name).value_or(folder)));
   }
   holders.insert(removed.begin(), removed.end());
-  std::optional<std::set<std::string>> with_upserts;
-  for (const std::string& folder : matched) {
-    const Status alone = CheckNoneStays(tree, pages, draft, places, folder, holders);
-    if (alone.ok()) continue;
-    if (alone.error().code != Code::kConflict || std::ranges::count(replaced, folder) > 0)
-      return alone.error();
-    if (!with_upserts) {
-      LACUNA_ASSIGN(with_upserts, WithUpserts(holders, tree, pages, draft));
-    }
-    LACUNA_TRY(CheckNoneStays(tree, pages, draft, places, folder, with_upserts.value_or(holders)));
-  }
+  for (const std::string& folder : matched)
+    LACUNA_TRY(CheckNoneStays(tree, pages, draft, places, folder, holders));
   return removed;
 }
 

@@ -20,8 +20,7 @@ bool MayHaveValues(const format::Root& draft, rules::PlaceComparer& places,
 // The names that `asked` removes. A folder stands for the files that spell it so, or if there are
 // none, for those that spell it otherwise. One that matches nothing stands for itself. Fails with
 // kConflict if a file that would stay may be meant too. `draft` is that of the next version.
-// `replaced` are those of `asked` that may match nothing. For the others, upserts' files are left
-// to moved_rows.h.
+// `replaced` are those of `asked` that may match nothing.
 Result<std::set<std::string>> ExpandRemovals(const format::Tree& tree, format::PageSource& pages,
                                              const format::Root& draft,
                                              rules::PlaceComparer& places,

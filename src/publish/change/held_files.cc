@@ -30,21 +30,23 @@ Result<std::vector<bool>> AreLost(Table& table, const format::Tree& tree,
 }  // namespace
 
 Result<StagedByName> FindHeldFiles(Table& table, const format::Root& root, const Change& change,
-                                   std::span<const InputFile> inputs, const FolderMemory& memory) {
+                                   const rules::Intent& intent, std::span<const InputFile> inputs,
+                                   const FolderMemory& memory) {
   std::vector<StagedFile> known = memory.Recall(inputs);
   LACUNA_ASSIGN(const std::vector<bool> lost, AreLost(table, root.tree, known));
   StagedByName held;
   for (size_t i = 0; i < known.size(); ++i) {
     if (lost[i]) continue;
     // One at a time, since a file that is left out for another's sake needs that one's upload.
-    const Change alone = change.Only(known[i]);
+    const Change alone = change.Only(known[i], intent);
     LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table, root, alone, change.removals));
     if (!arrivals.files.empty() || !arrivals.refused.empty()) continue;
     // What has its name now may be this very file, as a later release reads it.
     if (!arrivals.present.contains(known[i].entry.name)) {
       LACUNA_ASSIGN(const auto heir,
                     format::FindFiles(root.tree, table, {&known[i].entry.name, 1}));
-      if (heir.front()) continue;
+      const format::NamedFile named = heir.front().value_or(format::NamedFile());
+      if (heir.front() && named.id != known[i].published_id()) continue;
     }
     held.emplace(alone.files.front().entry.name, std::move(known[i]));
   }

@@ -15,6 +15,7 @@ namespace lacuna::publish {
 // `root`. `change` must be one that only adds and removes files. A file whose copies are lost is
 // not among them, so that publishing it again mends the table.
 Result<StagedByName> FindHeldFiles(Table& table, const format::Root& root, const Change& change,
-                                   std::span<const InputFile> inputs, const FolderMemory& memory);
+                                   const rules::Intent& intent, std::span<const InputFile> inputs,
+                                   const FolderMemory& memory);
 
 }  // namespace lacuna::publish

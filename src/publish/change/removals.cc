@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "publish/change/by_values.h"
 #include "publish/change/marking.h"
 #include "publish/change/row_chooser.h"
 #include "publish/change/upsert.h"
@@ -50,7 +51,9 @@ Result<Deletion> DeleteChosenRows(Table& table, const format::Root& root, const 
   LACUNA_ASSIGN(Deletion deletion, change.remover->Delete(root, choice, means));
   if (change.upserts())
     LACUNA_TRY(CheckUpsertLosesNothing(table, root, change, *choice.keys, deletion));
-  const char* flag = change.upserts() ? "upsert-by" : choice.keys ? "delete-keys" : "delete-where";
+  const char* by_keys = change.upserts() ? "upsert-by" : "delete-keys";
+  const char* by_condition = change.replaces_rows ? "replace-where" : "delete-where";
+  const char* flag = choice.keys ? by_keys : by_condition;
   workspace.note(std::format("rows that match --{}: {}", flag, deletion.rows));
   if (!change.keys.list.empty()) NoteKeysWithoutRows(*choice.keys, deletion.keys, workspace);
   const auto has_marks = [](const format::FileEntry& file) { return !file.marks.empty(); };
@@ -74,7 +77,7 @@ Error FileChanged(std::string_view how) {
               "another commit has {} that file; start again from the latest version", how);
 }
 
-Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
+Result<Removed> FindRemoved(Table& table, const format::Tree& tree,
                             std::span<const Removal> removals, Problems& problems) {
   const std::vector<std::string> names = NamesOf(removals);
   LACUNA_ASSIGN(const Lookups found, format::FindFiles(tree, table, names));
@@ -91,14 +94,6 @@ Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change
     }
   }
   for (const std::string& name : removed.whole) removed.splits.erase(name);
-  if (change.split) return removed;
-  for (const auto& [name, split] : removed.splits) {
-    problems.Check(std::ranges::find(removals, split.parts.front().name, &Removal::name)->AsTyped(),
-                   Fail(Code::kConflict, Reason::kFileCompacted,
-                        "a compaction has merged that file into '{}'; add --split-compacted to "
-                        "write that one again without it",
-                        name));
-  }
   return removed;
 }
 
@@ -135,8 +130,8 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
                   .emptied_parts = std::move(deletion.emptied_parts),
                   .forgotten = std::move(untouched_parts),
                   .rows = deletion.rows};
-  if (change.upserts()) {
-    LACUNA_ASSIGN(removed.corrected, FindCorrected(table, root.tree, change, deletion, workspace));
+  if (change.is_narrowed) {
+    LACUNA_ASSIGN(removed.corrected, FindCorrected(table, root.tree, deletion, workspace));
   }
   removed.chosen = std::move(deletion.matching_files);
   for (format::FileEntry& file : deletion.updated) removed.thinned[file.name] = std::move(file);

@@ -31,7 +31,7 @@ struct Removed {
   std::vector<std::string> forgotten;  // parts that had no rows, of files that lose none
   uint64_t rows = 0;
   std::map<std::string, Chosen> chosen;  // by name, with just the rows that each file loses
-  std::vector<std::set<rules::Published>> corrected;  // see Change
+  std::set<std::string> corrected;       // as FindCorrected gives them, if files replace those rows
 };
 
 std::vector<std::string> NamesOf(std::span<const Removal> removals);
@@ -39,7 +39,7 @@ std::vector<std::string> NamesOf(std::span<const Removal> removals);
 Error FileChanged(std::string_view how);
 
 // What can't be removed goes into `problems`.
-Result<Removed> FindRemoved(Table& table, const format::Tree& tree, const Change& change,
+Result<Removed> FindRemoved(Table& table, const format::Tree& tree,
                             std::span<const Removal> removals, Problems& problems);
 
 // Adds to `removals` the names that no row is left under.

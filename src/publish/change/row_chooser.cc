@@ -1,6 +1,7 @@
 #include "publish/change/row_chooser.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/text.h"
 #include "format/columns/widening.h"
@@ -74,22 +75,61 @@ Result<std::vector<std::string>> RowChooser::KeyNames(const Change& change,
   return list->Names(columns);
 }
 
-Status RowChooser::AddKeysOf(const StagedFile& file, uint64_t version,
-                             std::span<const Column> columns, format::KeySet& keys) {
-  constexpr auto kAdmitted = format::KeySet::Types::kAdmitted;
+Status RowChooser::Read(
+    const StagedFile& file, uint64_t version, std::span<const Column> columns,
+    const std::function<Result<Columns>(const Columns&)>& used,
+    const std::function<Status(const format::SealedFile&, const Columns&)>& read) {
   const format::FileEntry arrived{.written_at = version, .partition = file.entry.partition};
   if (const auto input = on_disk_.find(file.entry.name); input != on_disk_.end()) {
     LACUNA_ASSIGN(const FetchedFile fetched, Fetch(*input->second));
     LACUNA_CHECK(fetched.file != nullptr);
     LACUNA_ASSIGN(const format::ByteSource bytes, format::ByteSource::Of(*fetched.file));
     LACUNA_ASSIGN(const MendedFile local, MendAndSeal(bytes, workspace_));
-    const auto own = format::ColumnsOfFile(columns, arrived, local.sealed.footer.get());
-    return keys.Add(file.source, local.sealed, own, kAdmitted);
+    return read(local.sealed, format::ColumnsOfFile(columns, arrived, local.sealed.footer.get()));
   }
   LACUNA_ASSIGN(PartialCopy copy, PartialCopy::Open(table_, file.entry, workspace_.temp_dir));
   const auto own = format::ColumnsOfFile(columns, arrived, &copy.footer());
-  LACUNA_TRY(copy.Fetch(own));
-  return keys.Add(file.source, copy.sealed(), own, kAdmitted);
+  LACUNA_ASSIGN(const Columns wanted, used(own));
+  LACUNA_TRY(copy.Fetch(wanted));
+  return read(copy.sealed(), own);
+}
+
+Status RowChooser::AddKeysOf(const StagedFile& file, uint64_t version,
+                             std::span<const Column> columns, format::KeySet& keys) {
+  const auto add = [&](const format::SealedFile& sealed, const Columns& own) {
+    return keys.Add(file.source, sealed, own, format::KeySet::Types::kAdmitted);
+  };
+  return Read(file, version, columns, [](const Columns& all) { return all; }, add);
+}
+
+Result<std::vector<uint64_t>> RowChooser::CountMatching(const format::Root& draft,
+                                                        const Change& change) {
+  LACUNA_ASSIGN(const format::Root typed, WithColumnsOfFiles(table_, draft, change));
+  if (std::exchange(matched_columns_, typed.columns) != typed.columns) matching_.clear();
+  format::Evaluator& evaluator = *workspace_.evaluator;
+  const auto clause = [&](const Columns& own) {
+    return format::Clause{format::Clause::Kind::kCondition, change.delete_where, own};
+  };
+  const auto used = [&](const Columns& own) -> Result<Columns> {
+    LACUNA_ASSIGN(const std::vector<size_t> places, evaluator.ColumnsUsed(clause(own)));
+    Columns some;
+    for (const size_t place : places) some.push_back(own[place]);
+    return some;
+  };
+  std::vector<uint64_t> counts;
+  for (const StagedFile& file : change.files) {
+    const auto count = [&](const format::SealedFile& sealed, const Columns& own) -> Status {
+      const format::RowMarks none = format::Marks().ByRowGroup(*sealed.footer);
+      LACUNA_ASSIGN(const format::RowMarks rows,
+                    evaluator.Match(sealed, clause(own), none, workspace_.jobs));
+      matching_[file.entry.name] = format::Marks::OfRowGroups(rows, *sealed.footer).count();
+      return {};
+    };
+    if (!matching_.contains(file.entry.name))
+      LACUNA_TRY(Read(file, draft.number, typed.columns, used, count));
+    counts.push_back(matching_.at(file.entry.name));
+  }
+  return counts;
 }
 
 Result<RowChoice> RowChooser::Choose(const format::Root& draft, const Change& change) {

@@ -4,19 +4,14 @@
 #include <numeric>
 
 #include "publish/change/facts.h"
-#include "publish/change/lenders.h"
-#include "publish/change/moved_rows.h"
 #include "publish/change/verdicts.h"
-#include "publish/record/earlier_exports.h"
-#include "publish/record/exported_files.h"
-#include "publish/record/untold.h"
 #include "rules/judge.h"
 #include "rules/record/contents.h"
 
 namespace lacuna::publish {
 namespace {
 
-using rules::Fate;
+using rules::Scope;
 using rules::Verdict;
 
 // Folders' values are compared in the types that the change gives them.
@@ -30,126 +25,131 @@ format::Root WithPartitionTypes(format::Root root, const Change& change) {
 
 std::vector<Verdict> VerdictsOn(const Change& change, const rules::Command& command) {
   std::vector<Verdict> verdicts = rules::Judge(command);
-  for (Verdict& verdict : verdicts) {
-    if (change.is_of_one_file && verdict > Verdict::kNameInUse) verdict = Verdict::kTake;
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    Verdict& verdict = verdicts[i];
+    if (change.is_narrowed)
+      verdict = command.files[i].name == rules::Name::kSame ? Verdict::kPresent : Verdict::kTake;
+    if (change.is_of_one_file && (verdict > Verdict::kNameInUse || verdict == Verdict::kAlias))
+      verdict = Verdict::kTake;
   }
   return verdicts;
+}
+
+void Take(const StagedFile& file, Arrivals& arrivals) {
+  arrivals.files.push_back(&file);
+  arrivals.by_name[file.entry.name] = &file;
+}
+
+// Whether the file comes in the place of what its term takes out.
+bool FillsScope(const rules::File& file) {
+  return file.scope == Scope::kReplaced ||
+         (file.scope == Scope::kRemoved && !file.intent.is_stated());
 }
 
 Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
   std::vector<size_t> as_given(verdicts.size());
   std::iota(as_given.begin(), as_given.end(), 0);
-  std::ranges::sort(as_given, {}, [&](size_t i) { return facts.files[i].file; });
+  std::ranges::sort(as_given, {}, [&](size_t i) {
+    return std::pair(facts.command.files[i].scope == Scope::kGrowing, facts.files[i].file);
+  });
   Arrivals arrivals;
-  size_t run = 0;
-  // In a job's folder, files belong together only in one term or one subfolder.
-  const bool is_jobs = rules::HasStandingFiles(facts.command);
-  std::optional<size_t> last_term;
-  Path last_folder;
   for (const size_t i : as_given) {
     const rules::File& file = facts.command.files[i];
     const FileFacts& more = facts.files[i];
     const std::string& name = more.file->entry.name;
-    if (file.name == rules::Name::kSame) arrivals.present.insert(name);
-    if (verdicts[i] != Verdict::kTake) {
-      if (file.name != rules::Name::kSame && file.own > Fate::kRewritten) continue;
-      arrivals.standing.push_back(more.file);
-      ++run;
-      continue;
+    if (verdicts[i] == Verdict::kPresent) arrivals.present.insert(name);
+    if (verdicts[i] == Verdict::kAlias) {
+      arrivals.aliases.push_back(
+          {{name, more.file->published_id()}, more.place, more.file->source, more.twin});
     }
-    const Path folder = Path(name).parent_path();
-    if (is_jobs && folder != last_folder && (!file.term || file.term != last_term)) ++run;
-    last_term = file.term;
-    last_folder = folder;
-    arrivals.files.push_back(more.file);
-    Arrivals::Link& link = arrivals.links[name] = {more.file, file.term, {}, run};
-    if (more.namesake) link.namesakes = {more.namesake->first, more.namesake->second.entry.name};
-    if (file.fate == Fate::kLeaves) link.namesakes.push_back(more.twin.leaver);
+    if (verdicts[i] != Verdict::kTake) continue;
+    Take(*more.file, arrivals);
+    if (more.term && FillsScope(file)) arrivals.terms[name] = *more.term;
   }
   return arrivals;
 }
 
-Arrivals AllOf(std::span<const StagedFile> files) {
-  Arrivals all;
-  for (const StagedFile& file : files) {
-    all.files.push_back(&file);
-    all.links[file.entry.name] = {&file};
+// A scope that is replaced has the rows of every name that it ever had. A rewrite may have moved
+// rows between all its scopes, and between names that it gives again.
+Status FoldScopes(const Change& change, const Terms& terms, std::span<const Removal> removals,
+                  const Arrivals& arrivals, rules::Contents& contents) {
+  std::set<size_t> replaced;
+  std::optional<std::string> rewritten;
+  for (const auto& [name, term] : arrivals.terms) {
+    replaced.insert(term);
+    const std::string& text = terms.all()[term].text;
+    if (arrivals.by_name.at(name)->intent.rewrites)
+      rewritten = rules::CommonScope(rewritten.value_or(text), text);
   }
-  return all;
+  std::set<std::string> names;
+  for (const Removal& removal : removals) names.insert(removal.name);
+  for (const Terms::Term& term : terms.all()) {
+    if (!term.text.ends_with('/')) continue;
+    LACUNA_ASSIGN(std::set<std::string> former, contents.FormerNames(term.text));
+    names.merge(former);
+  }
+  for (const std::string& name : names) {
+    const std::optional<size_t> term = terms.Of(name);
+    if (!term || change.growing.contains(name)) continue;
+    std::optional<rules::Fold> fold;
+    if (replaced.contains(*term) && (rewritten || !arrivals.by_name.contains(name)))
+      fold = {rewritten.value_or(terms.all()[*term].text)};
+    if (fold && fold->holder == name) fold.reset();
+    if (fold || !arrivals.by_name.contains(name)) contents.SetFold(name, fold);
+  }
+  return {};
 }
 
-// The files whose rows pass into the change's.
-Result<std::vector<rules::Published>> InputsOf(const format::Root& root, const Change& change,
-                                               std::span<const Removal> removals,
-                                               rules::Contents& contents) {
-  if (!change.based_on) return std::vector<rules::Published>();
-  if (change.replace_all && root.tree.summary.files == 0) return contents.Inherit(*change.based_on);
-  std::vector<rules::Published> inputs;
-  for (const Removal& removal : removals) {
-    if (removal.id && IsRewritten(change, removal)) inputs.push_back({removal.name, *removal.id});
-  }
-  return inputs;
-}
-
-Status Record(const Change& change, uint64_t version, const Facts& facts,
-              std::span<const Verdict> verdicts, std::span<const rules::Published> inputs,
-              rules::Contents& contents) {
+Status RecordFile(const Change& change, uint64_t version, const rules::File& file,
+                  const FileFacts& more, rules::Contents& contents) {
+  const StagedFile& given = *more.file;
+  const rules::Published published{given.entry.name, given.published_id()};
   const bool syncs = change.operation == kSyncOperation;
-  // A job's folder may bring its next file beside a correction.
-  const bool only_namesakes = rules::HasStandingFiles(facts.command) &&
-                              std::ranges::any_of(facts.command.files, [](const auto& file) {
-                                return file.term.has_value();
-                              });
-  const bool has_own_outputs = std::ranges::any_of(
-      change.files, [](const StagedFile& file) { return file.intent.rewrites; });
-  std::vector<rules::Published> outputs;
-  std::set<rules::Published> returning;
-  std::vector<const StagedFile*> adopting;
-  for (size_t i = 0; i < verdicts.size(); ++i) {
-    if (verdicts[i] != Verdict::kTake) continue;
-    const rules::File& file = facts.command.files[i];
-    const auto& [given, place] = std::tie(facts.files[i].file, facts.files[i].place);
-    const rules::Published published{given->entry.name, given->published_id()};
-    const bool is_output = !inputs.empty() && (file.term || !only_namesakes) &&
-                           (file.intent.rewrites || !has_own_outputs);
-    const bool rewrites = is_output && file.intent.rewrites;
-    if (is_output) outputs.push_back(published);
-    LACUNA_ASSIGN(const bool returns, rewrites ? contents.IsLeaving(published, place) : false);
-    if (returns) returning.insert(published);
-    const bool has_twin = file.equal || file.fate < Fate::kLeaves;
-    const bool is_asked = syncs || (has_twin && (file.intent.doubles || file.intent.upserts));
-    LACUNA_TRY(contents.Add(
-        published, place,
-        is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce));
-    if (!syncs)
-      contents.NoteComing(published, given->source,
-                          {version, IdentityOf(*given), !file.intent.upserts});
-    if (!change.corrected.empty())
-      LACUNA_TRY(contents.NoteUpsert(published, change.corrected.at(given - change.files.data())));
-    LACUNA_TRY(contents.ReleaseName(published.name));
-    if (!rewrites) adopting.push_back(given);
-    // A sync keeps no other file's rows, so whatever replaced these bytes no longer has them.
-    if (has_twin && !rewrites && !syncs) continue;
-    LACUNA_TRY(contents.Reclaim(published, place, rewrites));
+  const bool is_asked = syncs || file.repeats || file.twin_stays;
+  LACUNA_TRY(contents.Load({&published.id, 1}));
+  contents.Add(published, more.place,
+               is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce);
+  if (syncs) return {};
+  // With --keep-name the path says nothing of the name, and a job may use it for any scope.
+  const bool has_kept_name = more.term && !given.source.native().ends_with(published.name);
+  if (!has_kept_name) contents.NoteSource(published, given.source);
+  contents.NoteComing(published, version);
+  // An export's names are those of another table's files, whose rows it may have moved.
+  if (given.exported && !more.term && !change.is_narrowed) {
+    contents.SetFold(published.name, rules::Fold());
+  } else if (!(change.replace_all && file.intent.rewrites) &&
+             (file.scope != Scope::kOutside || file.name != rules::Name::kFree ||
+              file.bytes == rules::Bytes::kRecorded)) {
+    LACUNA_ASSIGN(const std::optional<rules::Fold> fold, contents.FoldOf(published.name));
+    if (fold) contents.SetFold(published.name, std::nullopt);
   }
-  contents.Replace(inputs, outputs, returning);
-  return AdoptAncestors(contents, adopting);
+  return {};
+}
+
+Status RecordAliases(std::span<const Alias> aliases, const Arrivals& arrivals,
+                     rules::Contents& contents) {
+  for (const auto& [file, place, source, twin] : aliases) {
+    LACUNA_TRY(contents.Load({&file.id, 1}));
+    contents.Add(file, place, rules::Contents::Intent::kOnce);
+    contents.NoteSource(file, source);
+    LACUNA_ASSIGN(const bool has_twin, contents.Has({twin, file.id}));
+    LACUNA_ASSIGN(const std::optional<rules::Fold> fold, contents.FoldOf(twin));
+    if (twin != file.name && (has_twin || fold || arrivals.by_name.contains(twin)))
+      contents.SetFold(file.name, rules::Fold{twin, true});
+  }
+  return {};
 }
 
 }  // namespace
 
-bool IsRewritten(const Change& change, const Removal& removal) {
-  const auto is_stated = [](const StagedFile& file) {
-    return file.intent.rewrites && file.intent.is_stated();
-  };
-  return change.based_on && !change.files.empty() && !removal.apart_from_rewrite &&
-         (removal.is_replaced || std::ranges::none_of(change.files, is_stated));
-}
-
 Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change& change,
-                           std::span<const Removal> removals) {
-  if (change.files.empty() && removals.empty()) return Arrivals();
-  if (change.is_fed) return AllOf(change.files);
+                           std::span<const Removal> removals, const format::Root* replaced) {
+  Arrivals arrivals;
+  if (change.files.empty() && removals.empty() && change.aliases.empty()) return arrivals;
+  if (change.is_fed) {
+    for (const StagedFile& file : change.files) Take(file, arrivals);
+    return arrivals;
+  }
   const format::Root typed = WithPartitionTypes(root, change);
   rules::PlaceComparer places(typed.columns, change.columns.rename);
   std::set<std::string> leaving;
@@ -157,28 +157,32 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
   std::map<std::string, bool> asked = change.terms;
   if (removals.empty()) std::erase_if(asked, [](const auto& term) { return !term.second; });
   const Terms terms(asked, places);
-
-  LACUNA_ASSIGN(rules::Contents contents,
-                rules::Contents::Open(typed, table, leaving, change.columns.rename));
-  LACUNA_ASSIGN(const auto inputs, InputsOf(root, change, removals, contents));
-  // It may read the whole index, which is too much for a question about each file.
-  if (!change.is_of_one_file) LACUNA_TRY(LinkEarlierExports(table, root, contents));
-  LACUNA_ASSIGN(const Facts facts,
-                GatherFacts(table, root, change, leaving, terms, places, contents));
+  const auto open = [&] { return rules::Contents::Open(typed, table, change.columns.rename); };
+  LACUNA_ASSIGN(rules::Contents known, open());
+  LACUNA_ASSIGN(Facts facts, GatherFacts(table, root, change, leaving, terms, places, known));
   const std::vector<Verdict> verdicts = VerdictsOn(change, facts.command);
-  Arrivals arrivals = ListArrivals(facts, verdicts);
+  if (std::ranges::any_of(verdicts, rules::Refuses)) {
+    LACUNA_ASSIGN(facts.by_values, GoesByValues(table, root));
+  }
+  arrivals = ListArrivals(facts, verdicts);
   TellVerdicts(change, terms, facts, verdicts, arrivals);
   if (change.is_of_one_file) return arrivals;
 
-  for (const Removal& removal : removals) {
-    if (!removal.id || !removal.emptied) continue;
-    contents.MarkEmptied({removal.name, *removal.id});
-    if (change.upserts()) contents.KeepName({removal.name, *removal.id});
+  // A rewrite or an export stands for the table's rows, and its folder's job must still leave the
+  // same files out.
+  const bool inherits =
+      replaced != nullptr && change.replace_all && change.operation != kSyncOperation &&
+      (change.based_on || std::ranges::any_of(change.files, &StagedFile::exported));
+  LACUNA_ASSIGN(rules::Contents contents, inherits ? open() : std::move(known));
+  if (inherits) LACUNA_TRY(contents.Inherit(*replaced));
+  for (size_t i = 0; i < verdicts.size(); ++i) {
+    const rules::File& file = facts.command.files[i];
+    if (verdicts[i] == Verdict::kTake && file.scope != Scope::kGrowing)
+      LACUNA_TRY(RecordFile(change, root.number, file, facts.files[i], contents));
   }
-  if (change.leaves_moved_rows) LACUNA_TRY(ReleaseCorrections(change, terms, contents));
-  LACUNA_TRY(Record(change, root.number, facts, verdicts, inputs, contents));
-  LACUNA_TRY(RecordLoans(table, change, terms, inputs, arrivals.files, contents));
-  LACUNA_TRY(NoteUntold(arrivals.files, contents));
+  LACUNA_TRY(FoldScopes(change, terms, removals, arrivals, contents));
+  std::ranges::copy(change.aliases, std::back_inserter(arrivals.aliases));
+  LACUNA_TRY(RecordAliases(arrivals.aliases, arrivals, contents));
   arrivals.index_notes = contents.Notes();
   return arrivals;
 }

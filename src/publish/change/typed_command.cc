@@ -24,12 +24,10 @@ TypedCommand TypedCommand::Without(std::initializer_list<std::string_view> flags
   return command;
 }
 
-TypedCommand TypedCommand::Replacing(const std::function<bool(const Word&)>& keep) const {
-  constexpr std::string_view kRemove = "--remove";
+TypedCommand TypedCommand::Replacing() const {
   TypedCommand command = *this;
   for (Word& word : command.words) {
-    if (word.flag.starts_with(kRemove) && !(keep && keep(word)))
-      word.flag.replace(0, kRemove.size(), "--replace");
+    if (word.flag == "--remove") word.flag = "--replace";
   }
   return command;
 }

@@ -1,7 +1,6 @@
 // A publish as the user typed it, from which a refusal spells the commands to type instead.
 #pragma once
 
-#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,8 +18,8 @@ struct TypedCommand {
 
   TypedCommand With(std::string flag, std::string value = "") const;
   TypedCommand Without(std::initializer_list<std::string_view> flags) const;
-  // With --replace for each --remove that `keep` turns down.
-  TypedCommand Replacing(const std::function<bool(const Word&)>& keep = {}) const;
+  // With --replace for each --remove.
+  TypedCommand Replacing() const;
   // With just these files for its paths, under the names that they have now.
   TypedCommand Naming(std::span<const StagedFile* const> files) const;
   // For a shell. Without a table, only the flags are known.

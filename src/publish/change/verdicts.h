@@ -9,12 +9,9 @@
 
 namespace lacuna::publish {
 
-// Adds the notes and the refusals to `arrivals`. A command that can be read in two ways gets one
-// refusal, with the command to type for each.
+// Adds the notes and the refusals to `arrivals`. A refusal has the command to type for each meaning
+// of the one that was given. Where that settles many files at once, only the first is listed.
 void TellVerdicts(const Change& change, const Terms& terms, const Facts& facts,
                   std::span<const rules::Verdict> verdicts, Arrivals& arrivals);
-
-// The refusal of a file that a rollback took out. `end` follows its text.
-Error WasRolledBack(const TypedCommand& typed, std::string_view end = {});
 
 }  // namespace lacuna::publish

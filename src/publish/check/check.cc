@@ -46,8 +46,9 @@ std::string PublishAgain(const Table& table, const FileEntry& file, const format
   return std::format(
       "publish {} again, in one command with the other such files if a type changes{}: {}", what,
       in_folder ? ", and with the folder where their names start as DIR" : "",
-      Command(table, std::format("ORIGINAL{}{} --remove {}", parts.empty() ? "" : "S",
-                                 in_folder ? " --base DIR" : "", Quoted(file.name))));
+      Command(table, std::format("ORIGINAL{0}{1} --remove {2} --before {2} --allow-duplicates",
+                                 parts.empty() ? "" : "S", in_folder ? " --base DIR" : "",
+                                 Quoted(file.name))));
 }
 
 // An original has the rows that were deleted from it.
@@ -194,16 +195,15 @@ Status CheckDoubles(Table& table, const Snapshot& snapshot, std::span<const File
   std::set<std::string_view> chosen;
   for (const FileEntry& file : files) chosen.insert(file.name);
   LACUNA_ASSIGN(const std::vector<Double> doubles, FindDoubles(table, snapshot, workspace));
-  for (const auto& [name, holder, twin] : doubles) {
+  for (const auto& [name, holder, twin, is_rewrite] : doubles) {
     if (!chosen.contains(holder)) continue;
     const std::string what =
-        twin.successor.empty()
-            ? std::format("it has the same bytes as '{}', so its rows count twice", twin.name)
+        !is_rewrite
+            ? std::format("it has the same bytes as '{}', so its rows count twice", twin)
             : std::format(
                   "'{}' has replaced a file with the same bytes, so its rows may count twice",
-                  twin.successor);
-    const std::string flags =
-        "--remove " + Quoted(name) + (holder == name ? "" : " --split-compacted");
+                  twin);
+    const std::string flags = "--remove " + Quoted(name) + " --allow-duplicates";
     findings.push_back({name, {"doubled_rows", "", what, "take it out: " + Command(table, flags)}});
   }
   return {};

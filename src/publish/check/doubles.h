@@ -12,9 +12,10 @@
 namespace lacuna::publish {
 
 struct Double {
-  std::string name;    // the one to remove
-  std::string holder;  // the file that has its rows: itself, or one that it was merged into
-  rules::Twin twin;
+  std::string name;         // the one to remove
+  std::string holder;       // the file that has its rows: itself, or one that it was merged into
+  std::string twin;         // the file that has its bytes, or has replaced a file with them
+  bool is_rewrite = false;  // the latter
 };
 
 // Leaves out those that were added with --allow-duplicates. Earlier releases kept no record of a

@@ -48,10 +48,11 @@ bool Lacks(const format::FileEntry& file, const Column& column, uint64_t hash) {
          std::ranges::none_of(file.partition, had);
 }
 
-std::string PublishWithFolder(const Table& table, const std::string& name, bool merged) {
+std::string PublishWithFolder(const Table& table, const std::string& name) {
   return "publish it again, with the folder above its column=value folders as DIR: " +
-         Command(table, std::format("ORIGINAL --base DIR --remove {}{}", Quoted(name),
-                                    merged ? " --split-compacted" : ""));
+         Command(table,
+                 std::format("ORIGINAL --base DIR --remove {0} --before {0} --allow-duplicates",
+                             Quoted(name)));
 }
 
 void ReportUnused(const Table& table, const std::map<uint64_t, Unused>& unused,
@@ -108,7 +109,7 @@ Status FindLostFolders(Table& table, const format::Root& root,
             {name,
              {"lost_partition", column->second->name,
               "it lay in a folder that gives this column, but its rows are null there",
-              PublishWithFolder(table, name, named.absorbed)}});
+              PublishWithFolder(table, name)}});
       }
     }
   }

@@ -100,11 +100,12 @@ Suspicion Suspect(const Table& table, const format::Root& root, uint64_t number,
           std::format("version {} corrected it, and its rows now come after those of '{}', which "
                       "used to follow them",
                       number, overtaker),
-          std::format("sort the rows again with `lacuna compact {} --sort-by {}`, and --where to "
-                      "keep to that day; or export those files, and publish their rows in order "
-                      "with {}",
-                      table.name(), keys.empty() ? "KEYS" : Quoted(keys),
-                      Command(table, "SORTED --replace-list NAMES --based-on VERSION"))};
+          std::format(
+              "sort the rows again with `lacuna compact {} --sort-by {}`, and --where to "
+              "keep to that day; or export those files, and publish their rows in order "
+              "with {}",
+              table.name(), keys.empty() ? "KEYS" : Quoted(keys),
+              Command(table, "SORTED --replace-where CONDITION --by-values --based-on VERSION"))};
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ bool OnlyAddsFiles(const Change& change) {
     return file.before.empty() && !file.intent.replaces && !file.intent.rewrites;
   };
   return !change.files.empty() && change.removals.empty() && change.terms.empty() &&
-         change.delete_where.empty() && !change.replace_all && change.columns.empty() &&
+         !change.deletes() && !change.replace_all && change.columns.empty() &&
          change.partition_types.empty() && !change.based_on && change.lists.empty() &&
          !change.declared_columns && !change.refit_columns && change.index_notes.empty() &&
          change.rulings.rolled_back.empty() && change.rulings.copies.empty() &&
@@ -58,7 +58,8 @@ Result<Change> DecodeChange(std::string_view bytes, const Digest& heads_settings
   Change change{.files = std::move(list.files)};
   for (StagedFile& file : change.files) {
     const uint8_t flags = in.U8();
-    file.intent = {.appends = (flags & kAppends) != 0, .doubles = (flags & kDoubles) != 0};
+    const bool appends = (flags & kAppends) != 0;
+    file.intent = {.appends = appends, .only_new = appends, .doubles = (flags & kDoubles) != 0};
     file.allow_column_changes = (flags & kAllowsColumnChanges) != 0;
     file.seen_in = in.Varint();
   }

@@ -5,14 +5,13 @@
 #include <ranges>
 #include <utility>
 
-#include "format/live.h"
 #include "format/request.h"
 #include "format/tree/tree.h"
 #include "publish/change/already_done.h"
 #include "publish/change/basis.h"
-#include "publish/change/facts.h"
 #include "publish/change/folder_removals.h"
 #include "publish/change/marking.h"
+#include "publish/change/scopes.h"
 #include "publish/command/append.h"
 #include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
@@ -22,14 +21,13 @@ namespace lacuna::publish {
 namespace {
 
 // A commit may be drafted many times.
-Workspace WithoutRepeatedNotes(Workspace workspace, std::atomic<bool>& has_noted) {
+Workspace WithoutRepeatedNotes(Workspace workspace) {
   struct Told {
     Mutex mutex;
     std::set<std::string> notes;
   };
-  workspace.note = [&has_noted, tell = workspace.note,
+  workspace.note = [tell = workspace.note,
                     told = std::make_shared<Told>()](const std::string& note) {
-    has_noted = true;
     const MutexLock lock(told->mutex);
     if (told->notes.insert(note).second) tell(note);
   };
@@ -37,13 +35,13 @@ Workspace WithoutRepeatedNotes(Workspace workspace, std::atomic<bool>& has_noted
 }
 
 bool Deletes(const PublishRequest& request) {
-  return !request.delete_where.empty() || !request.keys.list.empty() ||
-         !request.keys.upsert_by.empty();
+  return !request.delete_where.empty() || !request.replace_where.empty() ||
+         !request.keys.list.empty() || !request.keys.upsert_by.empty();
 }
 
 bool TakesRowsOut(const PublishRequest& request) {
   return Deletes(request) || request.replace_all || !request.remove.empty() ||
-         !request.replace.empty() || !request.resolved_removals.empty();
+         !request.replace.empty() || !request.growing.empty() || !request.resolved_removals.empty();
 }
 
 }  // namespace
@@ -59,25 +57,28 @@ Result<StagedList> ReadStagedList(const Path& path) {
 }
 
 Publication::Publication(Table& table, PublishRequest request, const Workspace& workspace)
-    : table_(table),
-      request_(std::move(request)),
-      workspace_(WithoutRepeatedNotes(workspace, has_noted_)) {}
+    : table_(table), request_(std::move(request)), workspace_(WithoutRepeatedNotes(workspace)) {}
 
 Publication::Scoped Publication::Scoped::Of(const PublishRequest& request) {
   return {{.appends = request.append || !request.before.empty(),
-           .replaces = !request.replace.empty(),
+           .only_new = request.append,
+           .replaces = !request.replace.empty() || !request.replace_where.empty(),
            .rewrites = !request.based_on.empty(),
            .doubles = request.allow_duplicates,
-           .upserts = !request.keys.upsert_by.empty()},
+           .upserts = !request.keys.upsert_by.empty(),
+           .reapplies = request.reapply},
           request.before,
           request.columns.allow_changes};
 }
 
 Status Publication::Prepare() {
   LACUNA_TRY(FindInputs());
-  std::ranges::copy(request_.replace, std::back_inserter(request_.remove));
-  asked_removals_.insert(request_.remove.begin(), request_.remove.end());
+  if (request_.keep_name) LACUNA_TRY(KeepName());
   LACUNA_ASSIGN(head_, request_.start ? request_.start : table_.Head());
+  LACUNA_TRY(TurnFoldersIntoCondition());
+  std::ranges::copy(request_.replace, std::back_inserter(request_.remove));
+  std::ranges::copy(request_.growing, std::back_inserter(request_.remove));
+  asked_removals_.insert(request_.remove.begin(), request_.remove.end());
   AddToBasis(request_,
              head_ ? Basis::Seen{head_->root.number, head_->version.token.root} : Basis::Seen());
   for (const Path& list : request_.staged_lists) LACUNA_TRY(ReadList(list));
@@ -88,9 +89,7 @@ Status Publication::Prepare() {
   change_.lists.insert(change_.lists.end(), request_.other_lists.begin(),
                        request_.other_lists.end());
   LACUNA_TRY(PrepareDeletion());
-  // Nobody can know when the origins merge a live table's file.
-  if (request_.split_compacted || change_.deletes() || format::LiveOf(start_))
-    change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
+  change_.split = std::bind_front(&FileSplitter::Split, &splitter_);
   change_.replace_all = request_.replace_all;
   SettleDoubts();
   if (change_.replace_all && change_.rulings.rolled_back == kSkipThem) {
@@ -109,6 +108,7 @@ Status Publication::Prepare() {
     change_.columns.allow_changes = own_.allow_column_changes;
   if (request_.spread) request_.properties[kSpreadProperty] = *request_.spread ? "" : "off";
   change_.properties = request_.properties;
+  if (request_.by_values) change_.properties[kGoesByProperty] = kByValues;
   change_.remarks = request_.remarks;
   LACUNA_TRY(ChooseOrder());
   if (request_.keep_encoding)
@@ -120,10 +120,9 @@ Status Publication::Prepare() {
 
 void Publication::SettleDoubts() {
   change_.rulings = request_.rulings;
-  change_.leaves_moved_rows = request_.leave_moved_rows || request_.allow_duplicates;
+  change_.overrules_folds = request_.allow_duplicates;
   for (const PublishRequest& list : lists_options_) {
-    if (TakesRowsOut(list) && !list.leave_moved_rows && !list.allow_duplicates)
-      change_.leaves_moved_rows = own_leaves_moved_rows_;
+    if (TakesRowsOut(list) && !list.allow_duplicates) change_.overrules_folds = own_.intent.doubles;
     for (const auto ruling : {&Rulings::rolled_back, &Rulings::copies}) {
       if ((list.rulings.*ruling).empty()) change_.rulings.*ruling = own_rulings_.*ruling;
     }
@@ -131,7 +130,8 @@ void Publication::SettleDoubts() {
 }
 
 Status Publication::PrepareDeletion() {
-  change_.delete_where = request_.delete_where;
+  change_.replaces_rows = !request_.replace_where.empty();
+  change_.delete_where = change_.replaces_rows ? request_.replace_where : request_.delete_where;
   change_.keys = request_.keys;
   change_.chooser = &chooser_;
   change_.remover = &remover_;
@@ -187,7 +187,7 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   options.has_base = !request_.base.empty() || request_.amend;
   // A sync reads each file as it would for a new table.
   options.first_files = request_.amend || ((!head_ || change_.replace_all) && !options.has_base);
-  options.makes_table = !head_ && !options.has_base;
+
   options.spreader = spreader_ ? &*spreader_ : nullptr;
   // Other commands take the place of rows, or ask for them twice.
   if (!change_.replace_all && !own_.intent.doubles && !inputs_.empty()) {
@@ -242,7 +242,7 @@ Ask Publication::AsAsk() const {
   ask.still_stands = [this](const Snapshot& head) {
     return ReplacementStands(table_, DraftAfter(table_, head).root, change_, workspace_);
   };
-  ask.record = std::bind_front(&Publication::RecordLeftOut, this);
+
   // A condition on the head is a race by its nature.
   if (!required_head_ && !request_.if_absent && !change_.deletes()) {
     ask.part.as_append = std::bind_front(AsAppend, std::cref(change_));
@@ -319,12 +319,46 @@ Status Publication::FindInputs() {
   return {};
 }
 
+Status Publication::KeepName() {
+  const std::string scope = request_.replace.size() == 1 ? request_.replace.front() : "";
+  if (scope.empty() || (!scope.ends_with('/') && inputs_.size() > 1)) {
+    return Fail(Code::kInvalid, Reason::kOutsideScope,
+                "--keep-name needs one --replace, which names a folder if there are several files. "
+                "Give each scope a command of its own, or say which rows the files replace: `{}` "
+                "[outside_scope]",
+                WithCondition(request_.typed, false).Text());
+  }
+  for (InputFile& input : inputs_) {
+    if (!scope.ends_with('/')) input.name = scope;
+    if (!input.name.starts_with(scope)) input.name.insert(0, scope);
+  }
+  return {};
+}
+
+Status Publication::TurnFoldersIntoCondition() {
+  const bool replaces = !request_.replace.empty();
+  // With --allow-duplicates, --remove takes stored files, even those that can't be read.
+  if (!request_.growing.empty() || (replaces ? !request_.remove.empty() : own_.intent.doubles))
+    return {};
+  std::vector<std::string>& folders = replaces ? request_.replace : request_.remove;
+  const std::string condition = ConditionOfFolders(folders);
+  if (condition.empty()) return {};
+  LACUNA_ASSIGN(const bool by_values, request_.by_values || !head_
+                                          ? Result<bool>(request_.by_values)
+                                          : GoesByValues(table_, head_->root));
+  if (!by_values) return {};
+  (replaces ? request_.replace_where : request_.delete_where) = condition;
+  folders.clear();
+  return {};
+}
+
 void Publication::AddToBasis(const PublishRequest& part, const Basis::Seen& seen) {
   if (!TakesRowsOut(part) && part.columns.drop.empty()) return;
   Basis& basis = change_.basis ? *change_.basis : change_.basis.emplace(UINT64_MAX);
   if (seen.number != 0) basis.seen.push_back(seen);
   if (TakesRowsOut(part)) basis.number = std::min(basis.number, seen.number);
-  basis.is_staged = basis.is_staged || (&part != &request_ && Deletes(part));
+  if (&part == &request_ ? !part.replace_where.empty() : Deletes(part))
+    basis.has_chosen_rows = true;
 }
 
 Status Publication::ReadList(const Path& path) {
@@ -347,8 +381,7 @@ Status Publication::ReadList(const Path& path) {
     for (const GivenList& other : request_.other_lists)
       change_.typed.committed.push_back(other.path);
   }
-  const bool names_columns = !alone.delete_where.empty() || !alone.keys.list.empty() ||
-                             !alone.keys.upsert_by.empty() || !alone.columns.drop.empty() ||
+  const bool names_columns = Deletes(alone) || !alone.columns.drop.empty() ||
                              !alone.columns.rename.empty() || !alone.partition_types.empty();
   if (names_columns && list.staged_at != 0)
     change_.options_seen_in =
@@ -409,9 +442,11 @@ Status Publication::ResolveRemovals() {
   removed_.merge(expanded);
   for (const std::string& term : asked_removals_) change_.terms[term] = false;
   for (const std::string& term : request_.replace) change_.terms[term] = true;
+  change_.growing.insert(request_.growing.begin(), request_.growing.end());
   for (const auto& [term, replaces] : change_.terms) {
+    const char* flag = change_.growing.contains(term) ? "--growing" : "--remove";
     if (change_.typed.table.empty())
-      change_.typed.words.push_back({replaces ? "--replace" : "--remove", term});
+      change_.typed.words.push_back({replaces ? "--replace" : flag, term});
   }
   const Terms terms(change_.terms, places);
   std::set<std::optional<size_t>> filled;
@@ -423,7 +458,8 @@ Status Publication::ResolveRemovals() {
     const auto& named = found[i];
     // A job's first run has nothing to replace yet. A name that no file fills may be mistyped.
     const std::optional<size_t> term = terms.Of(names[i]);
-    if (!named && term && terms.all()[*term].replaces && filled.contains(term)) {
+    const bool is_filled = term && terms.all()[*term].replaces && filled.contains(term);
+    if (!named && (is_filled || change_.growing.contains(names[i]))) {
       removed_.erase(names[i]);
       continue;
     }

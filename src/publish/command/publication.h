@@ -1,7 +1,6 @@
 // What the commands of publish.h share.
 #pragma once
 
-#include <atomic>
 #include <optional>
 #include <set>
 #include <string>
@@ -53,9 +52,6 @@ class Publication {
   Status StageInputs(StageOptions options, Problems& problems);
   Result<std::optional<Draft>> DraftOn(const std::optional<Snapshot>& head,
                                        Problems& problems) const;
-
-  // After StageInputs. See change/unapplied.h.
-  Status CheckNoneIsUnapplied();
 
   // Fails if the command wants another.
   Status CheckHead(const std::optional<Snapshot>& head) const;
@@ -137,8 +133,11 @@ class Publication {
   Result<bool> Arrives(const StagedFile& file) const;
   Result<bool> HasRowsOf(const StagedFile& file);
   Status CheckOrderOfNames() const;
-  Status RecordLeftOut(const Outcome& outcome) const;
+
   Status FindInputs();
+  Status KeepName();
+  // In a table that goes by values, a `column=value` folder stands for the rows with that value.
+  Status TurnFoldersIntoCondition();
   Status ReadList(const Path& path);
   // Of the command itself, or of one of its lists. `seen` has the number 0 if there was no table.
   void AddToBasis(const PublishRequest& part, const Basis::Seen& seen);
@@ -150,10 +149,10 @@ class Publication {
   Table& table_;
   PublishRequest request_;                   // with the options of its lists
   const Scoped own_ = Scoped::Of(request_);  // before those are added
-  const bool own_leaves_moved_rows_ = request_.leave_moved_rows || request_.allow_duplicates;
+
   const Rulings own_rulings_ = request_.rulings;
   std::vector<PublishRequest> lists_options_;
-  std::atomic<bool> has_noted_ = false;
+
   const Workspace workspace_;
   std::vector<InputFile> inputs_;
   StagedByName held_;             // those that the table has already

@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 #include "format/columns/partition.h"
 #include "format/request.h"
-#include "publish/change/folders_above.h"
+#include "format/token.h"
 #include "publish/command/publication.h"
 #include "publish/input/reencoding.h"
 
@@ -46,6 +46,15 @@ std::vector<format::PartitionValue> ValuesOf(const StagedFile& file,
   std::ranges::copy_if(file.entry.partition, std::back_inserter(values),
                        [&](const auto& value) { return std::ranges::count(above, value) == 0; });
   return values;
+}
+
+// Whether the version has a column that has or had this name, or has dropped one.
+bool KnowsColumn(const format::Root& root, const std::string& name) {
+  const auto has_it = [&](const format::Column& column) {
+    return column.IsStoredAs(name, format::kVersionNumberMax);
+  };
+  return std::ranges::any_of(root.columns, has_it) ||
+         std::ranges::any_of(root.dropped_columns, std::bind_front(format::SameColumnName, name));
 }
 
 // Of the folders above a list of keys. One that gives no column may differ in a retry.
@@ -111,7 +120,7 @@ Digest Publication::DigestOfWords(std::span<const InputFile> inputs) const {
     Change typed{.delete_where = change_.delete_where, .keys = change_.keys};
     typed.keys.folders.clear();
     const auto [by, text] = typed.RemarkOnDeletion();
-    out.String(std::format("--delete-{}={}", by, text));
+    out.String(std::format("--{}-{}={}", change_.replaces_rows ? "replace" : "delete", by, text));
   }
   // With no files, these are all that tells one command from another.
   if (inputs_.empty() && request_.staged_lists.empty()) {
@@ -120,6 +129,7 @@ Digest Publication::DigestOfWords(std::span<const InputFile> inputs) const {
     for (const auto& [key, value] : request_.properties)
       out.String(std::format("{}={}", key, value));
     if (request_.sort_by || request_.row_group_rows != 0) out.String("--sort-by=" + order_.Text());
+    if (request_.by_values) out.String("--by-values");
     if (request_.keep_encoding) out.String(std::format("--keep-encoding={}", KeepsEncoding()));
   }
   out.U8(request_.replace_all ? 1 : 0);
@@ -144,7 +154,7 @@ StagedOptions Publication::AskedOptions(const Reading& reading) const {
     return option.name == "remove" || option.name == "key-folders" ||
            (option.name == "append" && unmended.lacked_append);
   });
-  if (unmended.allowed_duplicates) options.push_back({"allow-duplicates"});
+
   for (const std::string& name : unmended.removals) options.push_back({"remove", name});
   if (std::string values = KeyValuesOf(change_.keys, start_, reading); !values.empty())
     options.push_back({"key-folders", std::move(values)});
@@ -167,7 +177,8 @@ std::string Publication::RequestDigest(const Reading& reading) const {
   std::set<std::string> items;
   for (const StagedOption& option : AskedOptions(reading)) {
     // The table remembers these, and they change no row, so a retry need not say them again.
-    constexpr std::array kRemembered = {"keep-encoding", "re-encode", "mark", "no-mark"};
+    constexpr std::array kRemembered = {"keep-encoding", "re-encode", "mark", "no-mark",
+                                        "by-values"};
     if (std::ranges::count(kRemembered, option.name) == 0)
       items.insert(StagedListEncoder::Add(option));
   }
@@ -182,8 +193,7 @@ std::string Publication::RequestDigest(const Reading& reading) const {
       if (std::ranges::none_of(change_.columns.drop, is_it))
         out.String(value.text ? "=" + *value.text : "");
     }
-    const bool doubles = file.intent.doubles || request_.unmended.allowed_duplicates;
-    for (const bool given : {doubles, file.allow_column_changes, !file.intent.rewrites})
+    for (const bool given : {file.intent.doubles, file.allow_column_changes, !file.intent.rewrites})
       out.U8(given ? 1 : 0);
     items.insert(out.Take());
   }

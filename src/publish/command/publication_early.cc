@@ -3,9 +3,10 @@
 #include <algorithm>
 
 #include "format/tree/tree.h"
+#include "publish/change/by_values.h"
 #include "publish/change/held_files.h"
+#include "publish/change/scopes.h"
 #include "publish/change/sift.h"
-#include "publish/change/upsert.h"
 #include "publish/command/publication.h"
 
 namespace lacuna::publish {
@@ -25,24 +26,15 @@ Result<bool> IsSmallAndOneOfMany(Table& table, const net::Version& head,
   return head.time_ms - earlier.time_ms < kWithinMs;
 }
 
-// Other inputs have no say in anybody's place.
-std::vector<std::pair<const InputFile*, Listed>> AsListed(std::span<const InputFile> inputs,
-                                                          const Arrivals& arrivals,
-                                                          const std::set<std::string>& placed) {
-  std::set<std::string_view> standing;
-  for (const StagedFile* file : arrivals.standing) standing.insert(file->entry.name);
-  std::vector<std::pair<const InputFile*, Listed>> files;
-  for (const InputFile& input : inputs) {
-    if (arrivals.links.contains(input.name))
-      files.emplace_back(&input, placed.contains(input.name) ? Listed::kNew : Listed::kReplacing);
-    if (standing.contains(input.name)) files.emplace_back(&input, Listed::kStanding);
-  }
-  return files;
-}
-
 }  // namespace
 
 Status Publication::CheckEarly() {
+  if (head_) {
+    LACUNA_ASSIGN(const std::string mode, ChooseMode(table_, head_->root, change_));
+    Problems unsuited;
+    CheckMode(mode, change_, unsuited);
+    LACUNA_TRY(unsuited.ToStatus());
+  }
   std::vector<std::string> names;
   names.reserve(inputs_.size());
   for (const InputFile& input : inputs_) names.push_back(input.name);
@@ -60,10 +52,7 @@ Status Publication::CheckEarly() {
 }
 
 Result<bool> Publication::CheckEarly(const StagedFile& file) const {
-  if (change_.upserts()) {
-    LACUNA_ASSIGN(const bool is_old, UpsertPassesOver(table_, start_, file));
-    return !is_old;
-  }
+  if (change_.upserts()) return Arrives(file);
   if (change_.replace_all || request_.amend || change_.deletes() || !basis_status_.ok())
     return true;
   if (!removed_.contains(file.entry.name)) {
@@ -102,14 +91,13 @@ Result<bool> Publication::IsToBeSpread(const StagedFile& file) const {
 }
 
 Result<bool> Publication::Arrives(const StagedFile& file) const {
-  const Change alone = change_.Only(file);
+  const Change alone = change_.Only(file, own_.intent);
   LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_, alone, change_.removals));
   if (!arrivals.refused.empty()) return arrivals.refused.front().second;
   return !arrivals.files.empty();
 }
 
 Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
-  if (change_.upserts()) return FindFilesToUpsert(table_, start_, change_, workspace_);
   format::Root root = start_;
   if (change_.replace_all) root.tree = {};
   LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, root, change_, change_.removals));
@@ -117,32 +105,17 @@ Result<std::vector<const StagedFile*>> Publication::NewFiles() const {
   return std::move(arrivals.files);
 }
 
-// It matters only among the files that get new places, and those that they are placed by. So a job
-// that adds one at a time goes on.
+// It matters only among the files that are taken. So a job that adds one at a time goes on.
 Status Publication::CheckOrderOfNames() const {
   std::vector<const InputFile*> files;
   files.reserve(inputs_.size());
   for (const InputFile& input : inputs_) files.push_back(&input);
   if (CheckOneOrder(files).ok()) return {};
-  // An upsert's keys may not be readable yet.
-  std::set<std::string> placed;
-  for (const StagedFile& file : change_.files) {
-    LACUNA_ASSIGN(const bool may_come, change_.upserts() ? CheckEarly(file) : false);
-    if (may_come) placed.insert(file.entry.name);
-  }
-  if (!change_.upserts()) {
-    LACUNA_ASSIGN(const std::vector<const StagedFile*> taken, NewFiles());
-    for (const StagedFile* file : taken) placed.insert(file->entry.name);
-  }
-  for (const Removal& removal : change_.removals) {
-    if (!own_.intent.appends) placed.erase(removal.name);
-  }
-  std::erase_if(files, [&](const InputFile* file) { return !placed.contains(file->name); });
-  LACUNA_TRY(CheckOneOrder(files));
-  if (change_.removals.empty() || change_.upserts() || change_.replace_all || own_.intent.appends)
-    return {};
-  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_, change_, change_.removals));
-  return CheckSameNeighbours(AsListed(inputs_, arrivals, placed));
+  LACUNA_ASSIGN(const std::vector<const StagedFile*> taken, NewFiles());
+  std::set<std::string> names;
+  for (const StagedFile* file : taken) names.insert(file->entry.name);
+  std::erase_if(files, [&](const InputFile* file) { return !names.contains(file->name); });
+  return CheckOneOrder(files);
 }
 
 Status Publication::Recall(const FolderMemory& memory) {
@@ -150,12 +123,11 @@ Status Publication::Recall(const FolderMemory& memory) {
   if (!head_ || change_.replace_all || change_.based_on ||
       (change_.deletes() && !change_.upserts()))
     return {};
-  LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_, change_, inputs_, memory));
+  LACUNA_ASSIGN(held_, FindHeldFiles(table_, start_, change_, own_.intent, inputs_, memory));
   for (auto file = held_.begin(); change_.upserts() && file != held_.end();) {
-    LACUNA_ASSIGN(const bool is_old, UpsertPassesOver(table_, start_, file->second));
     // Only under its own name has it been found not to be lost.
     LACUNA_ASSIGN(const std::string name, NameInTable(table_, start_, file->second));
-    file = is_old && name == file->first ? std::next(file) : held_.erase(file);
+    file = name == file->first ? std::next(file) : held_.erase(file);
   }
   return {};
 }

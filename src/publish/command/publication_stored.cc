@@ -1,10 +1,10 @@
 // Publication's part that finds which of its files the table and the origins have already.
 
+#include <algorithm>
+
 #include "format/tree/tree.h"
-#include "publish/change/unapplied.h"
-#include "publish/change/upsert.h"
+#include "publish/change/by_values.h"
 #include "publish/command/publication.h"
-#include "publish/record/applied_files.h"
 
 namespace lacuna::publish {
 
@@ -59,43 +59,27 @@ Status Publication::CheckMended() const {
     if (mended) continue;
     return Fail(Code::kConflict, Reason::kAlreadyPublished,
                 "the table has these files, but the origin's copy of '{0}' is lost or damaged, and "
-                "its bytes differ from theirs. Add `--remove {0}`, and give every file whose rows "
+                "its bytes differ from theirs. Add `--remove {0} --before {0} --allow-duplicates`, "
+                "and name every file whose rows "
                 "it has. Rows that were deleted from those come back",
                 file.name);
   }
   return {};
 }
 
-Status Publication::CheckNoneIsUnapplied() {
-  if (!change_.upserts() || !head_) return {};
-  LACUNA_ASSIGN(auto notes, CheckUnapplied(table_, start_, change_, inputs_, workspace_));
-  change_.index_notes.merge(notes);
-  return {};
-}
-
-Status Publication::RecordLeftOut(const Outcome& outcome) const {
-  // No file is left out without a note, and most commands have none.
-  if (change_.files.empty() || (!has_noted_ && outcome.notes.empty())) return {};
-  return table_.OnLiveHead([&]() -> Status {
-    LACUNA_ASSIGN(const std::optional<Snapshot> head, table_.Head());
-    if (!head) return {};
-    LeftOut left_out(table_);
-    if (change_.upserts()) LACUNA_TRY(NotePassedOver(table_, head->root, change_.files, left_out));
-    return left_out.Record(head->root, change_.files);
-  });
-}
-
 Result<const StagedFile*> Publication::FindGone() const {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(start_, table_));
   for (const StagedFile& file : change_.files) {
     if (file.from_folder || file.entry.live_rows() == 0) continue;
-    const rules::Published published{file.entry.name, file.published_id()};
-    LACUNA_TRY(contents.Load({&published.id, 1}));
-    LACUNA_ASSIGN(const rules::Twin twin,
-                  contents.Find(published, rules::Place::Of(file.entry.partition, file.source)));
-    if (twin.fate < rules::Fate::kDeleted) continue;
-    // A table may have the rows of an exported file without knowing its bytes.
-    LACUNA_ASSIGN(const bool is_gone, twin.fate == rules::Fate::kNew ? Arrives(file) : true);
+    const Digest& id = file.published_id();
+    LACUNA_TRY(contents.Load({&id, 1}));
+    bool is_gone = true;
+    for (const std::string& name :
+         contents.NamesOf(id, rules::Place::Of(file.entry.partition, file.source))) {
+      LACUNA_ASSIGN(const bool has_it, contents.Has({name, id}));
+      LACUNA_ASSIGN(const std::optional<rules::Fold> fold, contents.FoldOf(name));
+      is_gone = is_gone && !has_it && !fold;
+    }
     if (is_gone) return &file;
   }
   return nullptr;
@@ -109,17 +93,20 @@ Result<bool> Publication::HasRowsOf(const StagedFile& file) {
   const MutexLock lock(contents_mutex_);
   if (!contents_) {
     LACUNA_ASSIGN(rules::Contents contents,
-                  rules::Contents::Open(start_, table_, removed_, change_.columns.rename));
+                  rules::Contents::Open(start_, table_, change_.columns.rename));
     contents_.emplace(std::move(contents));
   }
   LACUNA_TRY(contents_->Load({&file.entry.id, 1}));
-  LACUNA_ASSIGN(const rules::Twin twin,
-                contents_->Find({file.entry.name, file.entry.id},
-                                rules::Place::Of(file.entry.partition, file.source)));
-  // A deletion frees the name of a file whose rows it takes, and otherwise that is in the way.
-  if (twin.fate == rules::Fate::kStays) return !deletes || twin.name != file.entry.name;
-  if (twin.fate == rules::Fate::kRemoved) return file.from_folder;
-  return twin.fate != rules::Fate::kNew && twin.fate != rules::Fate::kLeaves;
+  const std::vector<std::string> names =
+      contents_->NamesOf(file.entry.id, rules::Place::Of(file.entry.partition, file.source));
+  for (const std::string& name : names) {
+    LACUNA_ASSIGN(const bool has_it, contents_->Has({name, file.entry.id}));
+    // A deletion frees the name of a file whose rows it takes, and otherwise that is in the way.
+    if (has_it) return !removed_.contains(name) && (!deletes || name != file.entry.name);
+    LACUNA_ASSIGN(const std::optional<rules::Fold> fold, contents_->FoldOf(name));
+    if (fold) return true;
+  }
+  return !names.empty() && file.from_folder;
 }
 
 }  // namespace lacuna::publish

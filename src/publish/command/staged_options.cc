@@ -15,15 +15,16 @@ using Named = std::pair<std::string_view, Field PublishRequest::*>;
 constexpr auto kFlags = std::to_array<Named<bool>>({
     {"append", &PublishRequest::append},
     {"replace-all", &PublishRequest::replace_all},
-    {"split-compacted", &PublishRequest::split_compacted},
+    {"by-values", &PublishRequest::by_values},
     {"allow-duplicates", &PublishRequest::allow_duplicates},
-    {"leave-moved-rows", &PublishRequest::leave_moved_rows},
+    {"reapply", &PublishRequest::reapply},
 });
 constexpr auto kTexts = std::to_array<Named<std::string>>({
     {"before", &PublishRequest::before},
     {"based-on", &PublishRequest::based_on},
     {"if-latest", &PublishRequest::if_latest},
     {"delete-where", &PublishRequest::delete_where},
+    {"replace-where", &PublishRequest::replace_where},
 });
 
 constexpr auto kKeys = std::to_array<std::pair<std::string_view, std::string Change::Keys::*>>({
@@ -94,12 +95,16 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
   for (const auto& [name, field] : kRulings) {
     if (option.name == name) return Agree(option, option.value, request.rulings.*field);
   }
+  // Lists of 0.5.0 may have these. The first is now always done, and the second never.
+  if (option.name == "split-compacted" || option.name == "leave-moved-rows") return {};
   if (option.name == kDeleteKeys) return AddKeyList(option, request);
   if (option.name == kSortBy || option.name == kRowGroupRows) return AddOrder(option, request);
   if (option.name == "remove") {
     request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
   } else if (option.name == "replace") {
     AddOnce(request.replace, option.value);
+  } else if (option.name == "growing") {
+    AddOnce(request.growing, option.value);
   } else if (option.name == "drop-column") {
     AddOnce(request.columns.drop, option.value);
   } else if (option.name == "add-column") {
@@ -146,6 +151,7 @@ StagedOptions OptionsOf(const PublishRequest& request) {
     options.push_back({"remove", name, id ? id->Hex() : ""});
   }
   for (const std::string& name : request.replace) options.push_back({"replace", name});
+  for (const std::string& name : request.growing) options.push_back({"growing", name});
   for (const std::string& name : request.columns.drop) options.push_back({"drop-column", name});
   for (const std::string& name : request.columns.add) options.push_back({"add-column", name});
   for (const auto& [from, to] : request.columns.rename)
@@ -165,14 +171,18 @@ StagedOptions OptionsOf(const PublishRequest& request) {
 
 Status AddOptions(const StagedOptions& options, PublishRequest& request) {
   for (const StagedOption& option : options) LACUNA_TRY(AddOption(option, request));
-  const bool removes =
-      !request.remove.empty() || !request.replace.empty() || !request.resolved_removals.empty();
-  const std::array ways = {removes, !request.delete_where.empty(), !request.keys.list.empty(),
-                           !request.keys.upsert_by.empty(), request.replace_all};
+  const bool removes = !request.remove.empty() || !request.replace.empty() ||
+                       !request.growing.empty() || !request.resolved_removals.empty();
+  const std::array ways = {removes,
+                           !request.delete_where.empty(),
+                           !request.replace_where.empty(),
+                           !request.keys.list.empty(),
+                           !request.keys.upsert_by.empty(),
+                           request.replace_all};
   if (options.empty() || std::ranges::count(ways, true) <= 1) return {};
   return Fail(Code::kInvalid, Reason::kBadStagedList,
-              "one table's change can have only one of --remove or --replace, --delete-where, "
-              "--delete-keys, --upsert-by and --replace-all");
+              "one table's change can have only one of --remove or --replace, --replace-where, "
+              "--delete-where, --delete-keys, --upsert-by and --replace-all");
 }
 
 }  // namespace lacuna::publish

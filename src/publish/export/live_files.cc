@@ -109,8 +109,7 @@ void LiveFiles::ShareOutSlices(const format::Root& root, bool keeps_folders) {
     } else if (std::ranges::all_of(slices, goes_on) && next == file.live_rows()) {
       continue;
     }
-    const auto place = static_cast<uint32_t>(rewoven_.size());
-    rewoven_[files_.size() - 1] = {model, std::move(slices), place};
+    rewoven_[files_.size() - 1] = {model, std::move(slices)};
   }
 }
 
@@ -118,13 +117,6 @@ Status LiveFiles::Prepare(const format::Root& root, bool keeps_folders, const Re
   if (root.tree.moves) {
     LACUNA_ASSIGN(listed_, ListedRows::Load(root.tree, table_));
     ShareOutSlices(root, keeps_folders);
-    constexpr size_t kFamilyDigits = 24;
-    ByteWriter sharing;
-    sharing.Hash(*root.tree.moves);
-    sharing.Hash(root.tree.files.value_or(Digest()));
-    sharing.U8(keeps_folders ? 1 : 0);
-    for (const format::FileEntry& file : files_) sharing.String(file.name);
-    family_ = Sha256(sharing.view()).Hex().substr(0, kFamilyDigits);
   }
   uint64_t largest = 1;
   for (size_t i = 0; i < files_.size(); ++i) {
@@ -134,7 +126,7 @@ Status LiveFiles::Prepare(const format::Root& root, bool keeps_folders, const Re
   Weaver weaver(table_, root, listed_, rewrite, workspace_);
   const auto edit = [&](size_t i) -> Result<EditedFile> {
     if (!rewoven_.contains(i)) return remover.WithoutMarkedRows(files_[i]);
-    auto& [model, slices, place, like] = rewoven_.at(i);
+    auto& [model, slices, like] = rewoven_.at(i);
     LACUNA_ASSIGN(Woven woven, weaver.Weave(model, slices));
     like = std::move(woven.like);
     return std::move(woven.file);
@@ -151,23 +143,6 @@ Status LiveFiles::Prepare(const format::Root& root, bool keeps_folders, const Re
 
 const format::FileEntry& LiveFiles::EntryOf(size_t file) const {
   return rewoven_.contains(file) ? rewoven_.at(file).like : files_[file];
-}
-
-std::vector<format::FileEntry> LiveFiles::SourcesOf(size_t file) const {
-  if (!rewoven_.contains(file)) return {};
-  std::set<size_t> seen = {rewoven_.at(file).model};
-  std::vector<format::FileEntry> sources = {listed_.files[*seen.begin()]};
-  for (const Slice& slice : rewoven_.at(file).slices) {
-    if (seen.insert(slice.file).second) sources.push_back(listed_.files[slice.file]);
-  }
-  return sources;
-}
-
-Share LiveFiles::ShareOf(size_t file) const {
-  return {.set = FastHash(family_),
-          .place = rewoven_.at(file).place,
-          .count = static_cast<uint32_t>(rewoven_.size()),
-          .lists_all = true};
 }
 
 Result<format::FooterPtr> LiveFiles::FooterOf(size_t file) const {

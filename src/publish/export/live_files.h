@@ -10,7 +10,6 @@
 
 #include "base/file.h"
 #include "base/result.h"
-#include "publish/input/provenance.h"
 #include "publish/merge/deletion.h"
 #include "publish/moved/weaver.h"
 
@@ -37,12 +36,6 @@ class LiveFiles {
   std::span<const format::FileEntry> files() const { return files_; }
   // It says what the columns mean.
   const format::FileEntry& EntryOf(size_t file) const;
-  // If rows have moved to or from the file: itself, and the others that it has rows of.
-  std::vector<format::FileEntry> SourcesOf(size_t file) const;
-  // For their Ancestors. It is equal only in exports that share the rows out alike.
-  const std::string& family() const { return family_; }
-  // Of a file that has sources, in that family.
-  Share ShareOf(size_t file) const;
   Result<format::FooterPtr> FooterOf(size_t file) const;
   Status Copy(size_t file, const format::FooterPtr& footer, File& out) const;
   // After the last of those for that file.
@@ -52,7 +45,6 @@ class LiveFiles {
   struct Rewoven {
     size_t model = 0;  // among the version's files
     std::vector<Slice> slices;
-    uint32_t place = 0;  // among those that are rewoven
     format::FileEntry like;
   };
 
@@ -68,7 +60,6 @@ class LiveFiles {
   const Workspace& workspace_;
   ListedRows listed_;
   std::map<size_t, Rewoven> rewoven_;
-  std::string family_;
 };
 
 }  // namespace lacuna::publish

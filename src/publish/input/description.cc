@@ -1,9 +1,11 @@
 #include "publish/input/description.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "format/parquet/layout.h"
 #include "format/tree/tree.h"
 #include "mend/reencode.h"
 #include "publish/input/second_reading.h"
@@ -60,14 +62,14 @@ Status AddEntries(const mend::Entries& entries, const format::FileFacts& facts,
 
 Status NoteIfExported(const format::ByteSource& original, bool is_mended,
                       const format::Footer& footer, StagedFile& staged) {
-  if (is_mended) {
-    LACUNA_ASSIGN(staged.parts, ProvenanceOfRewritten(original));
-    staged.exported = !staged.parts.empty();
-    return {};
-  }
-  LACUNA_ASSIGN(const bool came_sealed, EndsWith(original, footer));
-  staged.exported = came_sealed || ListsItsProvenance(footer);
-  if (staged.exported) staged.parts = ProvenanceOf(footer);
+  LACUNA_ASSIGN(staged.exported, is_mended ? Result<bool>(false) : EndsWith(original, footer));
+  if (staged.exported) return {};
+  LACUNA_ASSIGN(const std::string tail, format::ReadTail(original));
+  LACUNA_ASSIGN(const format::Layout layout, format::ParseLayout(tail));
+  // Other writers may copy the entry into files of their own, but the engine copies none.
+  staged.exported = layout.created_by.starts_with("DuckDB") &&
+                    std::ranges::count(layout.key_values, format::kProvenanceKey,
+                                       &format::Footer::KeyValue::key) > 0;
   return {};
 }
 

@@ -17,7 +17,7 @@ bool IsDate(const format::PartitionValue& value) {
 
 // An hourly job names `lake/date=2027-01-05/9.parquet`, and its rows must not get a null date.
 Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& schema,
-                                    const format::Root& root, bool first_files, bool makes_table) {
+                                    const format::Root& root, bool first_files) {
   InputFolders found;
   std::vector<format::PartitionValue>& values = found.values;
   LACUNA_ASSIGN(values, input.partition ? *input.partition : format::PartitionOf(input.name));
@@ -58,16 +58,7 @@ Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& sc
     // Outermost first, as if the folder above them all had been given.
     values.insert(values.begin(), checked.front());
   }
-  // A nearer value shows where the table's folders start. A job that replaces all from a folder was
-  // asked when it made the table.
-  if (first_files && (makes_table || !input.from_folder) && values.empty() &&
-      !found.unused.empty()) {
-    return Fail(Code::kInvalid, Reason::kBadPartition,
-                "nothing tells whether the folder {} above it gives the table a column; add "
-                "`--base {}` if it does, or `--base {}` if not",
-                found.unused.filename().string(), found.unused.parent_path().string(),
-                top.string());
-  }
+  found.base = top;
   std::erase_if(values, is_own);
   return found;
 }

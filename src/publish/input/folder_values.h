@@ -12,6 +12,7 @@ namespace lacuna::publish {
 
 struct InputFolders {
   std::vector<format::PartitionValue> values;  // outermost first
+  Path base;                                   // the folder at which the file's name starts
   Path unused;  // the nearest such folder above the file's name whose value goes nowhere, if any
 };
 
@@ -20,7 +21,6 @@ struct InputFolders {
 // Fails with kInvalid (bad_partition) on a folder that can't be read, or if nothing tells whether a
 // first file's folder is the table's, and the file is named or `makes_table`.
 Result<InputFolders> FolderValuesOf(const InputFile& input, const FileSchema& schema,
-                                    const format::Root& root, bool first_files,
-                                    bool makes_table = false);
+                                    const format::Root& root, bool first_files = false);
 
 }  // namespace lacuna::publish

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <numeric>
 #include <set>
 #include <unordered_map>
 #include <utility>
@@ -231,12 +230,14 @@ Result<FoundFiles> FindInputFiles(std::span<const Path> paths, const Path& base,
 }
 
 void PutInOrder(std::vector<InputFile>& files, AfterPoint reading) {
-  SortByName(files, &InputFile::name, reading);
-  if (reading != AfterPoint::kShownOrCounter) return;
+  // Without the user's word, the other names are no guide: 9.10 may follow 9.5, or be 9.1.
+  const bool is_told = reading == AfterPoint::kCounter || reading == AfterPoint::kFraction;
+  SortByName(files, &InputFile::name, is_told ? reading : AfterPoint::kCounter);
+  if (is_told) return;
   std::vector<InputFile*> other;
   other.reserve(files.size());
   for (InputFile& file : files) other.push_back(&file);
-  SortByName(other, &InputFile::name, AfterPoint::kShownOrFraction);
+  SortByName(other, &InputFile::name, AfterPoint::kFraction);
   if (std::ranges::is_sorted(other)) return;
   const uint64_t folder = FastHash(files.front().path.native());
   for (size_t i = 0; i < other.size(); ++i) other[i]->other_place = {folder, i};
@@ -252,35 +253,6 @@ Status CheckOneOrder(std::span<const InputFile* const> files) {
       "the digits after a point may be a counter or a fraction. To put {} first, add "
       "`--after-point counter`. To put {} first, add `--after-point fraction` [place_in_doubt]",
       Printable(first[0]->path.native()), Printable(first[1]->path.native()));
-}
-
-Status CheckSameNeighbours(std::span<const std::pair<const InputFile*, Listed>> files) {
-  std::vector<size_t> other(files.size());
-  std::iota(other.begin(), other.end(), 0);
-  const auto place = [&](size_t i) { return files[i].first->other_place; };
-  for (auto first = other.begin(), end = first; first != other.end(); first = end) {
-    const uint64_t folder = place(*first).first;
-    end = std::find_if(first, other.end(), [&](size_t i) { return place(i).first != folder; });
-    std::ranges::stable_sort(first, end, {}, place);
-  }
-  const auto arrives = [&](size_t i) {
-    return i < files.size() && files[i].second != Listed::kStanding;
-  };
-  for (size_t at = 0; at < other.size(); ++at) {
-    const size_t own = other[at];
-    if (files[own].second != Listed::kNew) continue;
-    for (const size_t step : {SIZE_MAX, size_t{1}}) {
-      const size_t now = own + step;
-      const size_t then = at + step < other.size() ? other[at + step] : SIZE_MAX;
-      if (now == then || (!arrives(now) && !arrives(then))) continue;
-      std::vector<const InputFile*> three;
-      for (const size_t i : std::set{own, now, then}) {
-        if (i < files.size()) three.push_back(files[i].first);
-      }
-      LACUNA_TRY(CheckOneOrder(three));
-    }
-  }
-  return {};
 }
 
 std::vector<std::string> NotesOn(const FoundFiles& found) {

@@ -73,11 +73,6 @@ void PutInOrder(std::vector<InputFile>& files, AfterPoint reading);
 // For some of those, in their order. Fails as place_in_doubt if the other reading changes it.
 Status CheckOneOrder(std::span<const InputFile* const> files);
 
-// What a listed file is to a command that puts new files beside those that it replaces.
-enum class Listed : uint8_t { kNew, kReplacing, kStanding };
-// Fails likewise if the other reading gives a new file another neighbour. All that stand are alike.
-Status CheckSameNeighbours(std::span<const std::pair<const InputFile*, Listed>> files);
-
 // What the user should know of the files that were passed over.
 std::vector<std::string> NotesOn(const FoundFiles& found);
 

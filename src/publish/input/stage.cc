@@ -134,8 +134,7 @@ class Stager {
   std::optional<StagedFile> AsHeld(const InputFile& input) const {
     if (options_.held == nullptr || !options_.held->contains(input.name)) return std::nullopt;
     const StagedFile& held = options_.held->at(input.name);
-    const auto folders = FolderValuesOf(input, *held.schema, *options_.root, options_.first_files,
-                                        options_.makes_table);
+    const auto folders = FolderValuesOf(input, *held.schema, *options_.root, options_.first_files);
     if (!folders.ok() || folders->values != held.entry.partition) return std::nullopt;
     return held;
   }
@@ -318,13 +317,7 @@ class Stager {
     const Result<Inspected> inspected = SealAndDescribe(input, original, {}, stored);
     if (!inspected.ok()) return {};
     LACUNA_TRY(NoteIfExported(original, false, *inspected->footer, stored));
-    if (!stored.exported) return {};
-    staged.exported = true;
-    staged.parts = std::move(stored.parts);
-    if (!ListsItsProvenance(*inspected->footer)) {
-      const size_t above = FoldersAboveExport(input.name, staged.parts).size();
-      staged.parts.insert(staged.parts.begin(), {input.name.substr(above), stored.published_id()});
-    }
+    staged.exported = stored.exported;
     return {};
   }
 
@@ -455,19 +448,16 @@ class Stager {
     LACUNA_TRY(format::CheckFileName(input.name));
     file.entry.name = input.name;
     file.from_folder = input.from_folder;
-    file.lacks_base = !options_.has_base;
-    LACUNA_ASSIGN(InputFolders folders, FolderValuesOf(input, *file.schema, *options_.root,
-                                                       options_.first_files, options_.makes_table));
+
+    LACUNA_ASSIGN(InputFolders folders,
+                  FolderValuesOf(input, *file.schema, *options_.root, options_.first_files));
     file.entry.partition = std::move(folders.values);
     if (options_.has_base || folders.unused.empty()) return {};
-    const MutexLock lock(notes_mutex_);
-    if (noted_.insert("unused folder").second) {
-      workspace_.note(
-          std::format("{}: the folder {} above it gives no column; --base DIR takes those below "
-                      "DIR, and no others",
-                      input.path.string(), folders.unused.filename().string()));
-    }
-    return {};
+    return Fail(Code::kInvalid, Reason::kBadPartition,
+                "nothing tells whether the folder {} above it gives the table a column; add "
+                "`--base {}` if it does, or `--base {}` if not",
+                folders.unused.filename().string(), folders.unused.parent_path().string(),
+                folders.base.string());
   }
 
   // Reading moves the progress bar, up to the file's share of it.

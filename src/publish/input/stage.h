@@ -28,9 +28,8 @@ struct StageOptions {
   // They make the table's columns, so the folders just above their names give it some, as do dates
   // further up.
   bool first_files = false;
-  bool makes_table = false;  // They are a new table's, and no --base was given.
-  bool has_base = false;     // The user has said where the table's folders start.
-  SortOrder order;           // for the files that are uploaded
+  bool has_base = false;  // The user has said where the table's folders start.
+  SortOrder order;        // for the files that are uploaded
   // If set, says whether to re-encode a file that is not sorted, and is uploaded or looked at
   // with `keep_going`. Called from several threads.
   std::function<Result<bool>(const StagedFile&)> should_reencode;

@@ -11,7 +11,7 @@ namespace lacuna::publish {
 namespace {
 
 constexpr std::string_view kMagic = "LCNSTG01";
-// An option that speaks of the file before it. Its value is that one's provenance.
+// An option that speaks of the file before it. Its value is not read.
 constexpr const char* kExported = "exported";
 
 enum class Record : uint8_t {
@@ -109,7 +109,7 @@ class Decoder {
     std::set<std::string>& asked = list_.asked_removals.emplace();
     for (size_t left = in.Count(1); left > 0; --left) asked.emplace(in.String());
     if (in.rest().empty()) return in.ok();
-    for (StagedFile& file : list_.files) file.lacks_base = in.U8() != 0;
+    in.Raw(list_.files.size());  // unused
     if (in.rest().empty()) return in.ok();
     list_.typed.resize(in.Count(2));
     for (TypedWord& word : list_.typed) word = {std::string(in.String()), std::string(in.String())};
@@ -123,7 +123,7 @@ class Decoder {
     for (std::string* text : {&option.name, &option.value, &option.detail}) *text = in.String();
     if (option.name == kExported && !list_.files.empty()) {
       list_.files.back().exported = true;
-      list_.files.back().parts = DecodeProvenance(option.value);
+
       list_.options.pop_back();
     }
     return in.done();
@@ -179,7 +179,7 @@ std::string StagedListEncoder::Add(const StagedFile& file) {
   const bool first = schemas_written_.insert(file.schema->digest).second;
   return (first ? Frame(Record::kSchema, EncodeColumns(file.schema->columns)) : "") +
          Frame(KindOf(file), EncodeFile(file)) +
-         (file.exported ? Add(StagedOption{kExported, EncodeProvenance(file.parts)}) : "");
+         (file.exported ? Add(StagedOption{kExported}) : "");
 }
 
 std::string StagedListEncoder::Add(const StagedOption& option) {
@@ -201,7 +201,7 @@ std::string StagedListEncoder::End(std::string_view id, uint64_t staged_at,
   for (const StagedFile& file : files) out.U8(file.from_folder ? 1 : 0);
   out.Varint(asked_removals.size());
   for (const std::string& name : asked_removals) out.String(name);
-  for (const StagedFile& file : files) out.U8(file.lacks_base ? 1 : 0);
+  out.Raw(std::string(files.size(), '\0'));
   out.Varint(typed.size());
   for (const auto& [flag, value] : typed) {
     out.String(flag);

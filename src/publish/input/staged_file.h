@@ -15,9 +15,9 @@
 #include "base/hash.h"
 #include "base/mutex.h"
 #include "format/file_entry.h"
+#include "format/footer.h"
 #include "format/seal.h"
 #include "publish/input/input_files.h"
-#include "publish/input/provenance.h"
 #include "publish/rows/sort_order.h"
 #include "rules/command.h"
 
@@ -51,10 +51,7 @@ struct StagedFile {
   // If it was sorted or re-encoded: the id that the user's file would have had as it was.
   std::optional<Digest> source_id;
   bool from_folder = false;  // see InputFile
-  bool lacks_base = false;   // Nothing said whether the folders above its name give columns.
-  bool exported = false;
-  Provenance parts;  // if so
-
+  bool exported = false;     // `lacuna export` wrote it.
   // The rest is not stored with the file. A commit takes it from the list that the file is in.
   rules::Intent intent;
   std::string before;  // the name that --before gave

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "base/text.h"
 #include "format/live.h"
 #include "format/operations.h"
 #include "format/tree/tree.h"
 #include "net/append.h"
-#include "publish/change/upsert.h"
+#include "publish/change/scopes.h"
 #include "publish/head/channel.h"
 #include "publish/loss/rebuilder.h"
 
@@ -104,7 +105,8 @@ Status CheckMendable(Table& table, const net::Version& head, const Damage& damag
 Result<bool> OnlyMends(Table& table, Damage damage, const PublishRequest& request,
                        const Originals& originals) {
   if (!request.replace.empty() || !request.staged_lists.empty() || !request.delete_where.empty() ||
-      !request.keys.list.empty() || !request.columns.empty()) {
+      !request.replace_where.empty() || !request.growing.empty() || !request.keys.list.empty() ||
+      !request.columns.empty()) {
     return false;
   }
   LACUNA_ASSIGN(std::vector<std::string> lost, ListLostFiles(table, damage));
@@ -122,25 +124,17 @@ Result<bool> OnlyMends(Table& table, Damage damage, const PublishRequest& reques
 }
 
 // As for any removal. The old rows would otherwise come back beside their corrections.
-Status CheckNoCorrectionStays(Table& table, const format::Root& root, const Damage& damage,
-                              const PublishRequest& request,
-                              const std::set<std::string>& given_up) {
-  if (given_up.empty() || request.leave_moved_rows || request.allow_duplicates) return {};
-  std::set<rules::Published> files;
-  for (const format::Page::Name& record : damage.names) {
-    if (given_up.contains(record.name)) files.insert({record.name, record.id});
-  }
-  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(root, table));
-  LACUNA_ASSIGN(const auto upserts, contents.ListUpserts());
-  for (const rules::Published& correction : rules::Contents::CorrectionsOf(files, upserts)) {
-    if (std::ranges::count(request.remove, correction.name) > 0) continue;
-    return Fail(Code::kConflict, Reason::kRowsInDoubt,
-                "rows of the lost files were corrected by '{}', so nothing was committed; add "
-                "--leave-moved-rows to keep the corrections, and apply them again if the old rows "
-                "come back [rows_in_doubt]",
-                Printable(correction.name));
-  }
-  return {};
+Status CheckRemoval(Table& table, const format::Root& root, const std::set<std::string>& given_up,
+                    const PublishRequest& request) {
+  LACUNA_ASSIGN(const bool by_values, GoesByValues(table, root));
+  if (!by_values || request.allow_duplicates) return {};
+  LACUNA_ASSIGN(const auto corrected, FindChangedByValues(table, root.tree, given_up));
+  if (corrected.empty()) return {};
+  return Fail(Code::kConflict, Reason::kRowsInDoubt,
+              "'{}' is a correction, or has had rows corrected, so nothing was committed; add "
+              "--allow-duplicates to give it up, and apply the corrections again if the old rows "
+              "come back [rows_in_doubt]",
+              Printable(*corrected.begin()));
 }
 
 // Takes what it has removed out of the request.
@@ -160,8 +154,8 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
                 "first remove only files that `lacuna lost` lists, and then make the other changes",
                 table.name());
   }
-  if (damage.lost_name_pages == 0) {  // Otherwise the table has only grown.
-    LACUNA_TRY(CheckNoCorrectionStays(table, root, damage, request, rebuilder.given_up()));
+  if (damage.lost_name_pages == 0 && !rebuilder.given_up().empty()) {  // Or it has only grown.
+    LACUNA_TRY(CheckRemoval(table, root, rebuilder.given_up(), request));
   }
   LACUNA_TRY(rebuilder.CompleteIndex());
   const auto draft = [&](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
@@ -184,24 +178,12 @@ Status Mend(Table& table, const net::Version& version, const Damage& damage,
   std::ranges::copy_if(request.remove, std::back_inserter(request.unmended.removals), is_given_up);
   std::erase_if(request.remove, is_given_up);
   // A correction that was given to mend a page is not to be applied again.
-  if (!request.keys.upsert_by.empty()) TakeOnlyNewFiles(request);
+  if (!request.keys.upsert_by.empty() && !std::exchange(request.append, true))
+    request.unmended.lacked_append = true;
   return {};
 }
 
 }  // namespace
-
-Result<bool> HasLost(Table& table, const format::Root& root, const StagedFile& file) {
-  LACUNA_ASSIGN(const std::string name, NameInTable(table, root, file));
-  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, table, {&name, 1}));
-  const std::optional<format::NamedFile>& named = found.front();
-  if (!named || named->id != file.published_id()) return false;
-  const std::vector<net::BlobId> holder = {{net::BlobKind::kFile, named->entry.id}};
-  // An origin reads a file that it is asked about alone, and so finds damage that a census won't.
-  LACUNA_TRY(table.tier().AreStored(table.name(), holder));
-  std::set<std::string> silent;
-  LACUNA_ASSIGN(const std::vector<bool> present, ArePresent(table, holder, silent));
-  return !present.front();
-}
 
 Result<Outcome> PublishOrMend(Table& table, PublishRequest request, const Workspace& workspace) {
   Result<Outcome> published = Publish(table, request, workspace);

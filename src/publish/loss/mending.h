@@ -1,20 +1,9 @@
 // Publishing to a table whose latest version has lost pages. journal/lost-pages.md has the reasons.
 #pragma once
 
-#include <utility>
-
 #include "publish/publish.h"
 
 namespace lacuna::publish {
-
-// For an upsert, which would otherwise apply a named file that the table has had.
-inline void TakeOnlyNewFiles(PublishRequest& request) {
-  if (!std::exchange(request.append, true)) request.unmended.lacked_append = true;
-  if (std::exchange(request.allow_duplicates, false)) request.unmended.allowed_duplicates = true;
-}
-
-// Whether the table has recorded this very file, and no origin has what holds its rows.
-Result<bool> HasLost(Table& table, const format::Root& root, const StagedFile& file);
 
 // Publish(), but if that fails on a lost page:
 // - A request that replaces all files goes on as if the table had none, unless a silent origin

@@ -7,9 +7,9 @@
 #include "base/bytes.h"
 #include "format/moves/move_pages.h"
 #include "format/moves/succession.h"
+#include "format/rows/file_columns.h"
 #include "format/tree/notes.h"
 #include "mend/reencode.h"
-#include "publish/input/provenance.h"
 #include "publish/loss/gap.h"
 #include "rules/record/note_keys.h"
 
@@ -98,7 +98,9 @@ Result<Digest> Rebuilder::PublishedIdOf(const format::FileEntry& file,
     const format::Footer& footer = *footers->front();
     const SortOrder order = SortOrder::FromText(FindKeyValue(footer, kOrderKey));
     const Digest source = mend::SourceOf(footer);
-    if (given == source || (order.keys.empty() && ProvenanceOf(footer).empty())) return source;
+    if (given == source || (order.keys.empty() && PartsOf(footer).empty() &&
+                            FindKeyValue(footer, format::kProvenanceKey).empty()))
+      return source;
     guesses = {{order}};
   }
   if (!given) return CannotMend(table_, file.name, "was not given");
@@ -144,9 +146,7 @@ Status Rebuilder::CompleteNames() {
       return CannotMend(table_, name, "differs from the file that was published");
   }
   for (auto& [name, note] : records) {
-    // The note of change/folders_above.h is of the whole tree, but comes of the files alone.
-    if (IsNoteOnAFile(name) || name == format::NoteName("above"))
-      names_.try_emplace(name, std::move(note));
+    if (IsNoteOnAFile(name)) names_.try_emplace(name, std::move(note));
   }
   return {};
 }

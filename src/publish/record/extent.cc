@@ -1,13 +1,10 @@
 #include "publish/record/extent.h"
 
 #include <algorithm>
-#include <array>
 #include <map>
-#include <set>
 #include <utility>
 
 #include "format/columns/partition.h"
-#include "format/token.h"
 #include "publish/columns/bounds_index.h"
 #include "publish/merge/deletion.h"
 #include "publish/merge/merge_files.h"
@@ -17,24 +14,6 @@ namespace lacuna::publish {
 namespace {
 
 using format::Bounds;
-
-// Null unless it is an integer or a time, since other bounds may have been rounded.
-const format::Int128* Exactly(const std::optional<format::Value>& bound) {
-  return bound ? std::get_if<format::Int128>(&*bound) : nullptr;
-}
-
-bool IsBelow(const std::optional<format::Value>& a, const std::optional<format::Value>& b) {
-  return Exactly(a) != nullptr && Exactly(b) != nullptr && *Exactly(a) < *Exactly(b);
-}
-
-// A window that has moved on does. A new day with some late rows does not.
-bool LiesMostlyWithin(const Bounds& times, const Bounds& old) {
-  const std::array ends = {Exactly(times.min), Exactly(times.max), Exactly(old.min),
-                           Exactly(old.max)};
-  if (std::ranges::count(ends, nullptr) > 0) return false;
-  const auto [min, max, old_min, old_max] = ends;
-  return 2 * (std::min(*max, *old_max) - std::max(*min, *old_min)) >= *max - *min;
-}
 
 // Of a part that has row groups of its own.
 uint64_t LiveRowsOf(const format::FileEntry& merged, const format::Footer& footer,
@@ -73,64 +52,11 @@ Result<std::vector<Extent>> ExtentsOfParts(Table& table, const format::Root& bas
   return extents;
 }
 
-// That version with just the columns of `basis`, unless it has expired or has other bounds for one.
-Result<std::optional<format::Root>> WithColumnsOf(Table& table, uint64_t number,
-                                                  const format::Root& basis) {
-  Result<Snapshot> then = table.Open(std::to_string(number));
-  if (!then.ok() && then.error().code == Code::kStale) return std::nullopt;
-  LACUNA_TRY(then.status());
-  const std::vector<format::Column> all = std::exchange(then->root.columns, {});
-  for (const format::Column& column : basis.columns) {
-    const format::Column* same = format::FindSameColumn(all, column);
-    if (same == nullptr || !format::HoldBoundsAlike(same->type, column.type)) return std::nullopt;
-    then->root.columns.push_back(*same);
-  }
-  return std::move(then->root);
-}
-
 }  // namespace
 
 bool MayShareValue(const Bounds& a, const Bounds& b) {
   return (a.may_have_null && b.may_have_null) || (a.may_have_nan && b.may_have_nan) ||
          (a.may_have_value && b.may_have_value && format::MayOverlap(a, b));
-}
-
-bool MayHoldAll(std::span<const Extent> holders, const Extent& file) {
-  uint64_t rows = 0;
-  for (const Extent& holder : holders) rows += holder.rows;
-  for (size_t i = 0; i < file.columns.size(); ++i) {
-    Bounds all = Bounds::NoRows();
-    for (const Extent& holder : holders) all = format::Union(all, holder.columns[i]);
-    const Bounds& own = file.columns[i];
-    if (!MayShareValue(own, all) || IsBelow(own.min, all.min) || IsBelow(all.max, own.max))
-      return false;
-  }
-  return rows >= file.rows;
-}
-
-bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root) {
-  if (root.tree.summary.files == 0) return false;
-  std::vector<Bounds> given(root.columns.size(), Bounds::NoRows());
-  for (const StagedFile& file : files) {
-    const Extent extent = ExtentOf(file, root);
-    for (size_t i = 0; i < given.size(); ++i) given[i] = format::Union(given[i], extent.columns[i]);
-  }
-  std::optional<bool> spans_times;
-  bool spans_all = true;
-  for (size_t i = 0; i < given.size(); ++i) {
-    const format::Column& column = root.columns[i];
-    const Bounds old = format::TreeNode(root.tree).BoundsOf(column);
-    if (!old.may_have_value) continue;
-    const Extent all{0, {given[i]}};
-    // Bounds still count the rows that are marked.
-    const bool spans = format::TreeNode(root.tree).marked_rows() > 0
-                           ? MayShareValue(old, given[i])
-                           : MayHoldAll({&all, 1}, {0, {old}});
-    spans_all = spans_all && spans;
-    if (column.type == "DATE" || column.type.starts_with("TIMESTAMP"))
-      spans_times = spans_times.value_or(true) && (spans || LiesMostlyWithin(given[i], old));
-  }
-  return spans_times.value_or(spans_all);
 }
 
 Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
@@ -207,29 +133,6 @@ Result<std::optional<uint64_t>> CountRowsOf(Table& table, const std::string& nam
   if (!IsMixed(footer)) return std::optional(LiveRowsOf(named.entry, footer, *part));
   LACUNA_ASSIGN(const uint64_t rows, RowRemover(table, workspace).CountRows(named.entry, *part));
   return std::optional(rows);
-}
-
-Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
-                                         std::span<const rules::Published> inputs) {
-  LACUNA_ASSIGN(std::vector<Extent> extents, ExtentsOf(table, basis, inputs));
-  // A merged file has the date of its newest input, and that version had all of them.
-  std::map<uint64_t, std::vector<size_t>> by_version;
-  for (size_t i = 0; i < inputs.size(); ++i) {
-    if (!extents[i].is_shared) continue;
-    LACUNA_ASSIGN(const auto found, format::FindFiles(basis.tree, table, {&inputs[i].name, 1}));
-    if (const auto& named = found.front()) by_version[named->entry.written_at].push_back(i);
-  }
-  for (const auto& [number, places] : by_version) {
-    LACUNA_ASSIGN(const std::optional<format::Root> then, WithColumnsOf(table, number, basis));
-    if (!then) continue;
-    std::vector<rules::Published> parts;
-    for (const size_t place : places) parts.push_back(inputs[place]);
-    LACUNA_ASSIGN(std::vector<Extent> own, ExtentsOf(table, *then, parts));
-    for (size_t i = 0; i < places.size(); ++i) {
-      if (own[i].rows > 0 && !own[i].is_shared) extents[places[i]] = std::move(own[i]);
-    }
-  }
-  return extents;
 }
 
 }  // namespace lacuna::publish

@@ -21,13 +21,6 @@ struct Extent {
 
 bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
 
-// Whether `holders` together have enough rows, and the values, to have all those of `file`.
-bool MayHoldAll(std::span<const Extent> holders, const Extent& file);
-
-// Whether the files may have the version's rows again, even with corrections: they span all its
-// times or lie mostly within them, or in a table without times, span its bounds of every column.
-bool MayHaveRowsOf(std::span<const StagedFile> files, const format::Root& root);
-
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis);
 Extent ExtentOf(const StagedFile& file, const format::Root& basis);
 // Of files of `basis`. Those whose rows were sorted together each get the bounds of them all.
@@ -39,10 +32,5 @@ Result<std::vector<Extent>> ExtentsOf(Table& table, const format::Root& basis,
 Result<std::optional<uint64_t>> CountRowsOf(Table& table, const std::string& name,
                                             const format::NamedFile& named,
                                             const Workspace& workspace);
-
-// Like ExtentsOf, but takes the bounds of such a file from before the re-sort, unless that version
-// has expired.
-Result<std::vector<Extent>> OwnExtentsOf(Table& table, const format::Root& basis,
-                                         std::span<const rules::Published> inputs);
 
 }  // namespace lacuna::publish

@@ -1,13 +1,12 @@
 #include "rules/record/contents.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 #include "base/bytes.h"
-#include "format/token.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/notes.h"
+#include "rules/record/earlier_notes.h"
 #include "rules/record/note_keys.h"
 
 namespace lacuna::rules {
@@ -21,9 +20,8 @@ const char* const kIndexedLate = "late";
 }  // namespace
 
 Result<Contents> Contents::Open(const format::Root& root, format::PageSource& pages,
-                                std::set<std::string> leaving,
                                 std::span<const PlaceComparer::Rename> renames) {
-  Contents contents(root, pages, std::move(leaving), renames);
+  Contents contents(root, pages, renames);
   LACUNA_ASSIGN(const bool indexed, HasContentNotes(root.tree, pages));
   if (!indexed) LACUNA_TRY(contents.IndexAll());
   return contents;
@@ -74,144 +72,46 @@ Status Contents::Load(std::span<const Digest> ids) {
   return search_.Find<format::Page::Name>(tree_.names, names).status();
 }
 
-Result<std::vector<Published>> Contents::SuccessorsIn(const std::string& list_key) {
-  std::vector<Published> files;
-  if (list_key.empty() || list_key == kNoSuccessors || list_key == kEmptied) return files;
-  LACUNA_ASSIGN(const std::string list, Note(list_key));
-  ByteReader in(list);
-  while (!in.rest().empty()) files.push_back({std::string(in.String()), in.Hash()});
-  if (!in.ok()) return format::BadTree("a note on a file's successors is malformed");
-  return files;
-}
-
-// Rows pass from a file to the one that a compaction merged it into, and to those that replaced it.
-Result<Contents::Trail> Contents::Follow(const Published& start, const Published* ignored) {
-  std::set<Published> seen;
-  Trail trail{{Fate::kRemoved, start.name}};
-  Twin& twin = trail.twin;
-  bool some_emptied = false;
-  std::vector<std::pair<Published, std::string>> ahead = {{start, ""}};
-  while (!ahead.empty()) {
-    const auto [file, successor] = std::move(ahead.back());
-    ahead.pop_back();
-    if (!seen.insert(file).second) continue;
-    LACUNA_ASSIGN(const auto records,
-                  search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
-    const format::Page::Name* record = records.front();
-    const bool listed =
-        record != nullptr && record->id == file.id && (ignored == nullptr || file != *ignored);
-    const bool stays = listed && !leaving_.contains(file.name);
-    if (stays && record->absorber_name.empty()) {
-      if (successor.empty()) return Trail{{Fate::kStays, start.name}};
-      twin.successor = successor;
-      if (leaving_.empty()) break;
-      continue;
-    }
-    if ((listed && !stays) || inherited_.contains(file)) {
-      trail.some_leave = true;
-      (successor.empty() ? twin.leaver : twin.leaving_heir) = file.name;
-    }
-    if (!listed && !successor.empty()) twin.lost_heirs.push_back(file);
-    if (stays) ahead.emplace_back(Published{record->absorber_name, record->absorber_id}, successor);
-    LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(file)));
-    some_emptied = some_emptied || fate == kEmptied;
-    LACUNA_ASSIGN(const std::vector<Published> outputs, SuccessorsIn(fate));
-    for (const Published& output : outputs) ahead.emplace_back(output, output.name);
-  }
-  if (!twin.successor.empty()) {
-    twin.fate = trail.some_leave ? Fate::kScattered : Fate::kRewritten;
-  } else if (!twin.leaver.empty()) {
-    twin.fate = Fate::kLeaves;
-  } else if (some_emptied && !trail.some_leave) {
-    twin.fate = Fate::kDeleted;
-  }
-  return trail;
-}
-
-Result<Twin> Contents::Find(const Published& file, const Place& place) {
-  std::vector<Copy>& copies = copies_.at(file.id);
-  std::ranges::stable_partition(copies, [&](const Copy& copy) { return copy.name == file.name; });
-  Twin best;
-  Copy* found = nullptr;
-  for (Copy& copy : copies) {
-    if (best.fate == Fate::kStays || !places_.Overlap(place, copy.place)) continue;
-    LACUNA_ASSIGN(Trail trail, Follow({copy.name, file.id}, nullptr));
-    if (trail.twin.fate >= best.fate) continue;
-    best = std::move(trail.twin);
-    found = &copy;
-  }
-  // A file from no partition stands for its equal in one partition, and not in all of them.
-  if (found != nullptr && best.fate != Fate::kLeaves && !places_.IsWithin(place, found->place)) {
-    found->place = place;
-    changed_.insert(file.id);
-  }
-  return best;
-}
-
 std::vector<std::string> Contents::NamesOf(const Digest& id) const {
   std::vector<std::string> names(copies_.at(id).size());
   std::ranges::transform(copies_.at(id), names.begin(), &Copy::name);
   return names;
 }
 
-Result<Fate> Contents::OwnFate(const Published& file, const Place& place) {
+std::vector<std::string> Contents::NamesAt(std::span<const Copy> copies, const Place& place) {
+  std::vector<std::string> names;
+  for (const Copy& copy : copies) {
+    if (places_.Overlap(place, copy.place)) names.push_back(copy.name);
+  }
+  return names;
+}
+
+std::vector<std::string> Contents::NamesOf(const Digest& id, const Place& place) {
+  return NamesAt(copies_.at(id), place);
+}
+
+Result<std::vector<std::string>> Contents::UndoneNamesOf(const Digest& id, const Place& place) {
+  LACUNA_ASSIGN(const std::string note, Note(UndoneKey(id)));
+  LACUNA_ASSIGN(const std::vector<Copy> copies, DecodeCopies(note));
+  return NamesAt(copies, place);
+}
+
+Place Contents::PlaceOf(const Published& file) const {
   const std::vector<Copy>& copies = copies_.at(file.id);
   const auto own = std::ranges::find(copies, file.name, &Copy::name);
-  if (own == copies.end() || !places_.Overlap(place, own->place)) return Fate::kNew;
-  LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
-  return trail.twin.fate;
+  return own == copies.end() ? Place() : own->place;
 }
 
-Result<Heirs> Contents::HeirsOf(const Published& file) {
-  Heirs heirs;
-  std::set<Published> seen = {file};
-  for (std::vector<Published> ahead = {file}; !ahead.empty();) {
-    const std::vector<Published> files = std::exchange(ahead, {});
-    std::vector<std::string> names(files.size());
-    std::ranges::transform(files, names.begin(), &Published::name);
-    LACUNA_ASSIGN(const auto found, format::FindFiles(tree_, pages_, names));
-    LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, names));
-    for (size_t i = 0; i < files.size(); ++i) {
-      const bool listed = records[i] != nullptr && records[i]->id == files[i].id;
-      if (const auto& named = found[i]; listed && named) {
-        const bool leaves = leaving_.contains(names[i]) || leaving_.contains(named->entry.name);
-        (leaves ? heirs.gone : heirs.files).push_back(files[i]);
-        heirs.all = heirs.all && !leaves;
-        continue;
-      }
-      if (files[i] != file) heirs.gone.push_back(files[i]);
-      LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(files[i])));
-      LACUNA_ASSIGN(std::vector<Published> next, SuccessorsIn(fate));
-      if (listed) next.push_back({records[i]->absorber_name, records[i]->absorber_id});
-      std::erase(next, files[i]);
-      heirs.all = heirs.all && (!next.empty() || fate == kEmptied);
-      std::ranges::copy_if(next, std::back_inserter(ahead),
-                           [&](const Published& heir) { return seen.insert(heir).second; });
-    }
-  }
-  return heirs;
+bool Contents::IsAskedDuplicate(const Published& file) const {
+  const std::vector<Copy>& copies = copies_.at(file.id);
+  const auto own = std::ranges::find(copies, file.name, &Copy::name);
+  return own != copies.end() && own->intent == Intent::kDuplicate;
 }
 
-Result<std::optional<Published>> Contents::FormerFile(const std::string& name) {
-  LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, {&name, 1}));
-  if (records.front() != nullptr) return Published{name, records.front()->id};
-  LACUNA_ASSIGN(const std::string note, Note(FormerKey(name)));
-  const std::optional<Digest> id = Digest::FromHex(note);
-  return id ? std::optional(Published{name, *id}) : std::nullopt;
-}
-
-Result<std::vector<Published>> Contents::FilesBelow(const std::string& folder) {
-  LACUNA_ASSIGN(std::vector<std::string> names, format::NamesWithPrefix(tree_, pages_, folder));
-  LACUNA_ASSIGN(const auto former,
-                format::NamesWithPrefix(tree_, pages_, format::NoteName(FormerKey(folder))));
-  for (const std::string& key : former)
-    names.push_back(key.substr(format::NoteName(FormerKey("")).size()));
-  std::vector<Published> files;
-  for (const std::string& name : names) {
-    LACUNA_ASSIGN(std::optional<Published> file, FormerFile(name));
-    if (file) files.push_back(*std::move(file));
-  }
-  return files;
+Result<bool> Contents::Has(const Published& file) {
+  LACUNA_ASSIGN(const auto found, format::FindFiles(tree_, pages_, {&file.name, 1}));
+  const std::optional<format::NamedFile>& named = found.front();
+  return named && named->id == file.id;
 }
 
 Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
@@ -223,112 +123,61 @@ Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
   return std::optional(std::move(file));
 }
 
-void Contents::NoteComing(const Published& file, const Path& source, const Coming& coming) {
-  ByteWriter out;
-  out.String(file.name);
-  out.Hash(file.id);
-  notes_[SourceKey(source)] = out.Take();
-  notes_[CameKey(file)] = NoteOnComing(file, coming).second;
-}
-
 Result<uint64_t> Contents::CameAt(const Published& file) {
-  LACUNA_ASSIGN(const Coming coming, ComingOf(file));
-  return coming.version;
-}
-
-Result<Coming> Contents::ComingOf(const Published& file) {
   LACUNA_ASSIGN(const std::string note, Note(CameKey(file)));
-  if (note.empty()) return Coming();
-  ByteReader in(note);
-  const uint64_t version = in.Varint();
-  if (in.rest().empty()) return Coming{version};
-  return Coming{version, in.U64(), in.U8() != 0};
+  return note.empty() ? 0 : ByteReader(note).Varint();
 }
 
-Result<std::vector<Digest>> Contents::IdsStartingWith(std::string_view bytes) {
-  const std::string prefix = format::NoteName(CopiesKey({}).substr(0, 1));
-  LACUNA_ASSIGN(const auto keys,
-                format::NamesWithPrefix(tree_, pages_, prefix + std::string(bytes)));
-  std::vector<Digest> ids;
-  for (const std::string& key : keys) {
-    if (const auto id = Digest::FromHex(HexEncode(key.substr(prefix.size())))) ids.push_back(*id);
+Result<std::optional<Fold>> Contents::OwnFoldOf(const std::string& name) {
+  LACUNA_ASSIGN(const std::string note, Note(FoldKey(name)));
+  if (note.empty()) return FindEarlierFold(tree_, pages_, name);
+  if (note.front() == kNotFolded) return std::nullopt;
+  return std::optional(Fold{note.substr(1), note.front() == kFoldedCopy});
+}
+
+Result<std::optional<Fold>> Contents::FoldOf(const std::string& name) {
+  LACUNA_ASSIGN(std::optional<Fold> fold, OwnFoldOf(name));
+  // A file that was the holder may since have been folded itself.
+  for (std::set seen = {name}; fold && !fold->holder.empty() && !fold->holder.ends_with('/');) {
+    if (!seen.insert(fold->holder).second) return std::nullopt;
+    LACUNA_ASSIGN(std::optional<Fold> next, OwnFoldOf(fold->holder));
+    LACUNA_ASSIGN(const auto found, format::FindFiles(tree_, pages_, {&fold->holder, 1}));
+    if (!next && found.front()) break;
+    fold = std::move(next);
   }
-  return ids;
+  return fold;
 }
 
-Place Contents::PlaceOf(const Published& file) const {
-  const std::vector<Copy>& copies = copies_.at(file.id);
-  const auto own = std::ranges::find(copies, file.name, &Copy::name);
-  return own == copies.end() ? Place() : own->place;
-}
-
-Result<bool> Contents::LosesRows(const Published& file) {
-  LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
-  return trail.some_leave;
-}
-
-Result<bool> Contents::IsLeaving(const Published& file, const Place& place) {
-  for (const Copy& copy : copies_.at(file.id)) {
-    if (!places_.Overlap(place, copy.place)) continue;
-    LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, nullptr));
-    if (trail.some_leave) return true;
+Result<std::set<std::string>> Contents::FormerNames(const std::string& prefix) {
+  std::set<std::string> names;
+  for (const auto key_of : {FoldKey, FormerKey, ReplacedKey}) {
+    LACUNA_ASSIGN(const auto keys,
+                  format::NamesWithPrefix(tree_, pages_, format::NoteName(key_of(prefix))));
+    for (const std::string& key : keys)
+      names.insert(key.substr(format::NoteName(key_of("")).size()));
   }
-  return false;
+  return names;
 }
 
-Result<std::optional<Twin>> Contents::FindOther(const Published& file,
-                                                const std::map<Published, uint64_t>& rows_left) {
-  const std::vector<Copy>& copies = copies_.at(file.id);
-  const auto own = std::ranges::find(copies, file.name, &Copy::name);
-  if (own == copies.end() || own->intent == Intent::kDuplicate) return std::nullopt;
-  const auto rank = [&](const Copy& copy) {
-    const auto cut = rows_left.find({copy.name, file.id});
-    return std::tuple(cut == rows_left.end() ? UINT64_MAX : cut->second,
-                      -std::ranges::count_if(copy.place.folders, &Place::Folder::gives_value),
-                      std::string_view(copy.name));
-  };
-  for (const Copy& copy : copies) {
-    if (copy.intent == Intent::kDuplicate || !places_.Overlap(own->place, copy.place)) continue;
-    LACUNA_ASSIGN(const Trail trail, Follow({copy.name, file.id}, &file));
-    const Twin& twin = trail.twin;
-    // Of two equal files only one is too many: the one that still has deleted rows, or else
-    // that with fewer values from its folders.
-    if (!twin.successor.empty() || (twin.fate == Fate::kStays && rank(copy) < rank(*own)))
-      return twin;
-  }
-  return std::nullopt;
-}
-
-Status Contents::Add(const Published& file, Place place, Intent intent) {
-  LACUNA_ASSIGN(const auto records, search_.Find<format::Page::Name>(tree_.names, {&file.name, 1}));
-  if (const format::Page::Name* old = records.front();
-      old != nullptr && !old->absorber_name.empty() && !leaving_.contains(file.name)) {
-    LACUNA_TRY(KeepLink(*old));
-  }
+void Contents::Add(const Published& file, Place place, Intent intent) {
   std::vector<Copy>& copies = copies_.at(file.id);
   std::erase_if(copies, [&](const Copy& copy) { return copy.name == file.name; });
   copies.push_back({file.name, std::move(place), intent});
   changed_.insert(file.id);
-  return {};
 }
 
-Status Contents::Reclaim(const Published& file, const Place& place, bool carried) {
-  for (const Copy& copy : copies_.at(file.id)) {
-    const Published earlier{copy.name, file.id};
-    LACUNA_ASSIGN(const std::string successors, Note(SuccessorsKey(earlier)));
-    if (successors.empty() || !places_.Overlap(place, copy.place)) continue;
-    if (earlier == file || !carried) {
-      notes_[SuccessorsKey(earlier)] = kNoSuccessors;
-      LACUNA_ASSIGN(const std::string changed, Note(CameCutKey(earlier)));
-      if (!changed.empty()) notes_[CameCutKey(earlier)] = kUnchanged;
-    } else {
-      Replace({&earlier, 1}, {&file, 1});
-    }
-  }
-  return {};
+void Contents::NoteSource(const Published& file, const Path& source) {
+  ByteWriter out;
+  out.String(file.name);
+  out.Hash(file.id);
+  notes_[SourceKey(source)] = out.Take();
 }
 
-void Contents::MarkEmptied(const Published& file) { notes_[SuccessorsKey(file)] = kEmptied; }
+void Contents::NoteComing(const Published& file, uint64_t version) {
+  ByteWriter came;
+  came.Varint(version);
+  notes_[CameKey(file)] = came.Take();
+}
 
 void Contents::Recall(const Published& file, Place place) {
   std::vector<Copy>& copies = copies_[file.id];
@@ -343,62 +192,25 @@ void Contents::Recall(const Published& file, Place place) {
   changed_.insert(file.id);
 }
 
-std::string Contents::NoteList(std::span<const Published> files) {
-  ByteWriter list;
-  for (const Published& file : files) {
-    list.String(file.name);
-    list.Hash(file.id);
-  }
-  std::string key = "l" + std::string(Sha256(list.view()).view());
-  notes_[key] = list.Take();
-  return key;
+void Contents::SetFold(const std::string& name, const std::optional<Fold>& fold) {
+  notes_[FoldKey(name)] = !fold ? std::string(1, kNotFolded)
+                                : (fold->is_copy ? kFoldedCopy : kFoldedRows) + fold->holder;
 }
 
-void Contents::Replace(std::span<const Published> inputs, std::span<const Published> outputs,
-                       const std::set<Published>& returning) {
-  if (inputs.empty() || outputs.empty()) return;
-  std::vector<Published> fresh(outputs.begin(), outputs.end());
-  std::erase_if(fresh, [&](const Published& output) { return returning.contains(output); });
-  const std::string all = fresh.empty() ? NoteList(outputs) : NoteList(fresh);
-  std::unordered_map<Digest, std::vector<Published>> by_id;
-  for (const Published& output : outputs) by_id[output.id].push_back(output);
-  for (const Published& input : inputs) {
-    const auto unchanged = by_id.find(input.id);
-    notes_[SuccessorsKey(input)] = unchanged == by_id.end() ? all : NoteList(unchanged->second);
-    notes_[FormerKey(input.name)] = input.id.Hex();
-  }
-}
-
-Result<std::vector<Published>> Contents::Inherit(const format::Root& old) {
-  LACUNA_ASSIGN(const Contents before, Open(old, pages_));
+Status Contents::Inherit(const format::Root& old) {
+  LACUNA_ASSIGN(Contents before, Open(old, pages_));
   LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(old.tree, pages_, ""));
-  std::vector<Published> files;
-  notes_ = before.Notes();
+  LACUNA_ASSIGN(std::set<std::string> names, before.FormerNames(""));
+  notes_.merge(before.Notes());
   for (const format::Page::Name& record : records) {
-    if (!format::IsNoteName(record.name)) continue;
-    const std::string key = record.name.substr(format::NoteName("").size());
-    if (!key.starts_with(kSyncNotePrefix)) notes_.try_emplace(key, record.absorber_name);
-  }
-  for (const format::Page::Name& record : records) {
-    if (record.absorber_name.empty()) {
-      files.push_back({record.name, record.id});
-    } else if (!format::IsNoteName(record.name)) {
-      LACUNA_TRY(KeepLink(record));
+    if (!format::IsNoteName(record.name)) {
+      names.insert(record.name);
+    } else if (const std::string key = record.name.substr(format::NoteName("").size());
+               key.starts_with(CopiesKey({}).front())) {
+      notes_.try_emplace(key, record.absorber_name);
     }
   }
-  inherited_.insert(files.begin(), files.end());
-  return files;
-}
-
-// For a merged file's record that is about to go: it may be the only link to where the rows went.
-Status Contents::KeepLink(const format::Page::Name& record) {
-  const Published input{record.name, record.id};
-  LACUNA_ASSIGN(const std::string fate, Note(SuccessorsKey(input)));
-  if (fate == kEmptied) return {};
-  LACUNA_ASSIGN(std::vector<Published> outputs, SuccessorsIn(fate));
-  outputs.push_back({record.absorber_name, record.absorber_id});
-  notes_[SuccessorsKey(input)] = NoteList(outputs);
-  notes_[FormerKey(input.name)] = input.id.Hex();
+  for (const std::string& name : names) SetFold(name, Fold());
   return {};
 }
 
@@ -421,58 +233,14 @@ std::map<std::string, std::string> Contents::Notes() const {
   return notes;
 }
 
-Status Contents::PassOnTakenOut(std::map<std::string, std::string>& notes) {
-  LACUNA_TRY(Descents());  // It loads every file.
-  const format::Root none;
-  Contents kept(none, pages_, {}, {});
-  kept.notes_ = std::move(notes);
-  for (const auto& [id, copies] : copies_) {
-    std::optional<std::vector<Copy>> brought;
-    for (const Copy& copy : copies) {
-      const Published file{copy.name, id};
-      LACUNA_ASSIGN(const Trail trail, Follow(file, nullptr));
-      if (trail.twin.fate < Fate::kDeleted) continue;
-      if (!brought) {
-        LACUNA_TRY(kept.Load({&id, 1}));
-        brought = kept.copies_.at(id);
-      }
-      const auto is_it = [&](const Copy& other) {
-        return other.name == copy.name || places_.Overlap(copy.place, other.place);
-      };
-      if (std::ranges::any_of(*brought, is_it)) continue;
-      kept.Recall(file, copy.place);
-      if (trail.twin.fate == Fate::kDeleted) kept.MarkEmptied(file);
-    }
-  }
-  notes = kept.Notes();
-  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree_, pages_, format::NoteName("")));
-  for (const format::Page::Name& record : records) {
-    std::string key = record.name.substr(format::NoteName("").size());
-    Digest id = ByteReader(std::string_view(key).substr(1)).Hash();
-    // These tell a job's old corrections from new ones with their bytes.
-    const bool is_of_coming = IsSourceKey(key) || IsCameKey(key, id) || IsUndoneRepeatKey(key, id);
-    if (IsSourceKey(key)) {
-      ByteReader in(record.absorber_name);
-      in.String();
-      id = in.Hash();
-    }
-    if (key.starts_with(kUpsertPrefix) || key == UndoneKey(id) ||
-        (is_of_coming && notes.contains(CopiesKey(id))))
-      notes.try_emplace(std::move(key), record.absorber_name);
-  }
-  return {};
+std::string CommonScope(const std::string& a, const std::string& b) {
+  if (a == b) return a;
+  const std::string shared(a.begin(), std::ranges::mismatch(a, b).in1);
+  return shared.substr(0, shared.rfind('/') + 1);
 }
 
-std::pair<std::string, std::string> NoteOnCut(const std::string& name) { return {"d" + name, "1"}; }
-
-std::pair<std::string, std::string> NoteOnComing(const Published& file, const Coming& coming) {
-  ByteWriter out;
-  out.Varint(coming.version);
-  if (coming.identity) {
-    out.U64(*coming.identity);
-    out.U8(coming.has_unchecked_keys ? 1 : 0);
-  }
-  return {CameKey(file), out.Take()};
+std::pair<std::string, std::string> NoteOnCut(const std::string& name) {
+  return {CutKey(name), "1"};
 }
 
 Result<bool> HasContentNotes(const format::Tree& tree, format::PageSource& pages) {

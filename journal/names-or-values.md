@@ -1,0 +1,71 @@
+# Publishing by names or by values
+
+## The problem
+
+Up to 0.5.0, a file's name stood for its rows wherever they went. To make `--replace mon/` right after an upsert, a
+rewrite or an export, the publisher traced rows through thirteen kinds of notes, a provenance list in every exported
+footer, inodes and file times. It inferred each new file's place from bounds. `src/publish` and `src/rules` had 31,500
+lines, and the README still listed about 30 ways to get wrong rows. Plain use was among them: upsert a late trade, then
+`--replace mon/` with a file that has it, and the trade was there twice. Each of the last fixes had made a new bug.
+
+The cause is one: nothing ties a late trade to `mon/` but the user's intent, so no amount of tracing finds it.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Trace more, such as by comparing an upsert's keys with each later replacement | It mends one story. A file beside a deletion has no keys, and another tool's rewrite has no record. |
+| Allow both kinds of scope in one table, and guard name by name | It doubled rows in a toy model, for the same reason. |
+| Enforce a key on every commit | A random id costs 60 GB of filters to probe at 2 PB, origins draft appends without an engine, and keys stop no lost or misplaced row. |
+| **Rows stay under their names, or else names stop being scopes** | Chosen. Each mode has one invariant, which one small function checks. |
+
+By names, a replacement must be named inside its scope (`rules/judge.cc`). The one thing left to remember is that a name
+was *folded*: its folder was written again, or a rewrite may have moved its rows. That is one note for each name, with no
+chain to follow. By values, `--replace-where` checks that every new row matches, and deletes all that did.
+
+## Corrections: moves by position, not patches
+
+An upsert must keep a corrected row's place, and stay cheap. There were three ways:
+
+| Way | Stored for 60 scattered rows | Code |
+|---|---|---|
+| Write the row into its old file | Each touched file again, so up to 60 files | A splice, and a new meaning for every count of rows in `basis`, `loss` and `sync` |
+| A patch in the corrected file's entry | As today | A new page format, and a second reader in every scan, export and merge. The readers of moves must stay for old versions. |
+| **Today's moves, carried only by position** | As today | 1,900 lines fewer than 0.5.0, and none new |
+
+Almost all the code that wrote moves served replacements by name: it matched keys to guess where a reloaded row or a
+corrected row's neighbour had gone. By values no such replacement exists. An upsert knows the index of each row that it
+deletes, and every other change only renumbers (`change/carried_moves.cc`). What an upsert stores and what hosts fetch
+is the same as in 0.5.0, less two notes. A reader that wants a version as plain files must still weave, as `export` does.
+
+The price: a day whose rows were all corrected has no file whose place a reload could take, so `--replace-where` asks for
+`--append` or `--before` there.
+
+## Tables of earlier releases
+
+No format changed, so a rolling upgrade needs no step. The mode is a property of the root.
+
+- A table with moves, or with notes of upserts or of exported corrections, goes by values.
+- 0.5.0's notes on rewrites and replacements are read as folds (`rules/record/earlier_notes.cc`).
+- Earlier releases noted no replacement. If the log has one, and a file of such a release came with it or later, a name
+  is refused as a scope until the user vouches once with `--allow-duplicates`.
+
+A publisher of an earlier release is not locked out, and keeps its bugs until it is upgraded. That needs a new root format.
+
+## Where the code departs from the first design
+
+- `--remove a.parquet` beside a new `a.parquet` is a replacement, and needs no `--append`. It can mean nothing else, and
+  most of the tests and benchmarks are written so.
+- The same bytes from the same path under another `--base` are folded without asking. No guess is involved.
+- An upsert of known bytes succeeds if it would change no row, so that a command can be run twice.
+- The first design let a table that began as an export take the originals again, since an export is plain files. 0.5.0
+  left them out, so a migrated job would have doubled its table in silence. Such a table now asks for `--append` if a
+  new file's values lie within its own. Bounds only spare that refusal, and never choose rows or places.
+- A rollback folds the files that had replaced others. Without that, the advice `--rolled-back take` doubled a partition.
+- `--split-compacted` is accepted and ignored, since nobody gains from breaking it.
+
+## What is tested
+
+`tests/e2e/publish/test_stories.py` has the stories of the 22 files that tested tracing. Many of their 280 tests became
+one story, since they differed only in how the rows had moved. `support/sequences/jobs.py` runs random ordinary jobs in
+both modes, with lost replies, staged lists and a second publisher, against a plain list of rows.

@@ -1,0 +1,193 @@
+"""Every ordinary job on a table of days, judged by a plain list of rows.
+
+The list knows nothing of files, names or records: a job says which rows it means, and the table must
+then have just those, in that order. No ordinary job may be refused. Any may lose its reply and be
+run again, be staged, or commit after another publisher's append.
+"""
+
+import itertools
+import random
+import shutil
+from collections import namedtuple
+from datetime import datetime
+
+from support.publishing import lose_token
+
+Row = namedtuple("Row", "day id price")
+GROWING = "open.parquet"
+
+
+class Jobs:
+    def __init__(self, desk, seed):
+        self.desk, self.draw = desk, random.Random(seed)
+        self.by_values, self.partitioned = seed % 2 == 0, seed % 4 < 2
+        self.serials = itertools.count(1)
+        self.rows, self.open_rows, self.log = [], [], []
+        self.lake = desk.folder / "lake"
+        self.rows += self.write_day("lake", next(self.serials))
+        self.run("publish @ ./lake" + " --by-values" * self.by_values)
+
+    def run(self, command):
+        self.log.append(command)
+        self.desk.run(command)
+
+    def folder_of(self, day):
+        return f"day={day}/" if self.partitioned else f"d{day}/"
+
+    def write(self, name, rows):
+        self.log.append(f"  {name}: {rows}")
+        days, ids, prices = zip(*rows, strict=True)
+        columns = {"id": ids, "ts": [datetime(2027, 1, 5)] * len(ids), "price": prices}
+        self.desk.write(name, **columns, **({} if self.partitioned else {"day": days}))
+        return rows
+
+    def new_rows(self, day):
+        return [Row(day, next(self.serials), 0) for _ in range(self.draw.randint(1, 4))]
+
+    def write_day(self, top, day, rows=None):
+        """In one file or two, under names that the day may or may not have had."""
+        rows = rows or self.new_rows(day) + self.new_rows(day)
+        shutil.rmtree(self.desk.folder / top / self.folder_of(day), ignore_errors=True)
+        cut = self.draw.randint(1, len(rows))
+        names = sorted(self.draw.sample("abcd", 2))
+        for name, some in zip(names, (rows[:cut], rows[cut:]), strict=True):
+            if some:
+                self.write(f"{top}/{self.folder_of(day)}{name}.parquet", some)
+        return rows
+
+    def publish(self, arguments):
+        command, way = f"publish @ {arguments}", self.draw.random()
+        if way < 0.2:
+            self.log.append(f"(loses its token) {command}")
+            lose_token(self.desk.cluster, *self.desk.words(command))
+        elif way < 0.4:
+            self.run(f"{command} --stage ./list")
+            self.meanwhile()
+            command = "commit ./list"
+        self.run(command)
+
+    def meanwhile(self):
+        if self.draw.random() < 0.5:
+            self.run("compact @")
+        if self.draw.random() < 0.5 and not self.open_rows:
+            day = next(self.serials)
+            self.rows += self.write_day("other", day)
+            self.run(f"publish @ ./other/{self.folder_of(day)} --base ./other")
+
+    def days(self):
+        return list(dict.fromkeys(row.day for row in self.rows))
+
+    def rows_of(self, day):
+        return [row for row in self.rows if row.day == day]
+
+    def later_rows(self):
+        """A day's first row is never corrected or deleted alone, so that the day has a place."""
+        return [row for day in self.days() for row in self.rows_of(day)[1:]]
+
+    def put_in_place(self, day, rows):
+        first = self.rows.index(self.rows_of(day)[0])
+        self.rows = self.rows[:first] + rows + [row for row in self.rows[first:] if row.day != day]
+
+    def scope_of(self, day):
+        if self.by_values and not self.partitioned:
+            return f"--replace-where day={day}"
+        return f"--replace {self.folder_of(day)}"
+
+    def lake_job(self, flags=""):
+        """Its growing file goes last, after any other new files."""
+        self.publish(f"./lake {flags}" + f" --growing {GROWING}" * self.has_growing_file())
+
+    def has_growing_file(self):
+        return not self.by_values and not self.partitioned
+
+    def add_day(self):
+        rows = self.write_day("lake", next(self.serials))
+        self.lake_job()
+        self.rows += rows
+
+    def run_idle(self):
+        self.lake_job()
+
+    def grow(self):
+        if self.has_growing_file():
+            day = self.open_rows[0].day if self.open_rows else next(self.serials)
+            rows = self.write(f"lake/{GROWING}", self.open_rows + self.new_rows(day))
+            self.lake_job()
+            self.open_rows = rows
+
+    def close(self):
+        if rows := self.open_rows:
+            (folder := self.lake / self.folder_of(rows[0].day)).mkdir()
+            (self.lake / GROWING).rename(folder / "closed.parquet")
+            self.lake_job()
+            self.rows, self.open_rows = self.rows + rows, []
+
+    def roll_window(self):
+        if len(self.days()) > 2:
+            old, rows = self.days()[0], self.write_day("lake", next(self.serials))
+            if self.by_values and not self.partitioned:
+                self.lake_job(f"--append --delete-where day={old}")
+            else:
+                self.lake_job(f"--append --remove {self.folder_of(old)}")
+            self.rows = [row for row in self.rows if row.day != old] + rows
+
+    def restate(self):
+        day, price = self.draw.choice(self.days()), next(self.serials)
+        old = self.rows_of(day)
+        rows = [row._replace(price=price) for row in self.draw.sample(old, (len(old) + 1) // 2)]
+        rows = self.write_day("lake", day, rows + self.new_rows(day))
+        paths = self.draw.choice(["./lake", f"./lake/{self.folder_of(day)} --base ./lake"])
+        self.publish(f"{paths} {self.scope_of(day)}")
+        self.put_in_place(day, rows)
+
+    def rewrite(self):
+        day, top = self.draw.choice(self.days()), f"out{next(self.serials)}"
+        rows = [row._replace(price=row.price + next(self.serials)) for row in self.rows_of(day)]
+        rows = self.write_day(top, day, rows[::-1])
+        self.publish(f"./{top} {self.scope_of(day)} --based-on {self.desk.token()}")
+        self.put_in_place(day, rows)
+
+    def add_late_day(self):
+        first = self.rows_of(self.draw.choice(self.days()))[0]
+        ((name,),) = self.desk.rows(f"SELECT _file FROM @ WHERE id = {first.id}")
+        day = next(self.serials)
+        rows = self.write_day("lake", day)
+        self.publish(f"./lake/{self.folder_of(day)} --base ./lake --before {name}")
+        self.rows[self.rows.index(first) : self.rows.index(first)] = rows
+
+    def upsert(self):
+        if not self.by_values or not (old := self.later_rows()):
+            return
+        price = next(self.serials)
+        fixed = {row: row._replace(price=price) for row in self.draw.sample(old, min(len(old), 3))}
+        late = self.new_rows(self.draw.choice(self.days()))[: self.draw.randint(0, 1)]
+        rows = [*fixed.values(), *late]
+        for day in {row.day for row in rows} if self.partitioned else ():
+            self.write(f"fixes/day={day}/{price}.parquet", [row for row in rows if row.day == day])
+        if not self.partitioned:
+            self.write(f"fixes/{price}.parquet", rows)
+        self.publish(f"./fixes --upsert-by id --append {self.draw.choice(['--mark', '--no-mark'])}")
+        self.rows = [fixed.get(row, row) for row in self.rows] + late
+
+    def delete(self):
+        if old := self.later_rows():
+            row = self.draw.choice(old)
+            self.publish(f"--delete-where id={row.id} {self.draw.choice(['--mark', '--no-mark'])}")
+            self.rows.remove(row)
+
+    def undo(self):
+        """A restatement is rolled back, and its files are thrown away."""
+        token, day, top = self.desk.token(), self.draw.choice(self.days()), "bad"
+        self.write_day(top, day)
+        self.run(f"publish @ ./{top}/{self.folder_of(day)} --base ./{top} {self.scope_of(day)}")
+        self.run(f"rollback @ {token}")
+
+    def tidy(self):
+        self.run(self.draw.choice(["compact @", "compact @ --max-row-groups 4", "erase @"]))
+
+    def step(self):
+        steps = {self.add_day: 3, self.run_idle: 1, self.grow: 2, self.close: 1, self.restate: 3}
+        steps |= {self.roll_window: 1, self.rewrite: 1, self.add_late_day: 1, self.upsert: 4}
+        steps |= {self.delete: 1, self.undo: 1, self.tidy: 2}
+        self.draw.choices(list(steps), list(steps.values()))[0]()
+        assert self.desk.rows("SELECT day, id, price FROM @") == self.rows + self.open_rows

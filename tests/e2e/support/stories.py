@@ -1,0 +1,76 @@
+"""Runs a story of publishing, which is written as lines like these:
+
+    write lake/mon/a 10 11@2    A file lake/mon/a.parquet, with the trade 10 at the price 0 and 11 at 2
+    publish ./lake              Any of lacuna's commands, which must succeed. Its table is implied.
+    refused REASON ./lake       A publish that must fail so, and change nothing
+    follow 1 id<20              Runs the refusal's first command, with that for its CONDITION
+    rows 10 11@2                The table's rows, in their order
+    mv, cp and rm               Of files and folders
+
+Trade 21 is of day 2, and a day's trades all have one time. `@` stands for the table, and `copy:`
+before a line runs it on a second table.
+"""
+
+import shlex
+import shutil
+from datetime import datetime
+
+from support.desk import Desk
+
+
+def trades(words):
+    return [(int(id), int(price or 0)) for id, _, price in (word.partition("@") for word in words)]
+
+
+class Story:
+    def __init__(self, desk):
+        self.desks = {"": desk, "copy": Desk(desk.cluster, desk.folder)}
+        self.offers = []
+
+    def play(self, text):
+        for line in filter(None, map(str.strip, text.splitlines())):
+            self.desk = self.desks["copy" if line.startswith("copy:") else ""]
+            verb, _, rest = line.removeprefix("copy:").strip().partition(" ")
+            try:
+                if step := getattr(self, f"do_{verb}", None):
+                    step(rest)
+                else:
+                    self.desk.run(f"{verb} @ {rest}")
+            except Exception as error:
+                error.add_note(f"at the line: {line}")
+                raise
+
+    def path(self, name):
+        path = self.desk.folder / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        return path
+
+    def do_write(self, rest):
+        name, *words = rest.split()
+        ids, prices = zip(*trades(words), strict=True)
+        times = [datetime(2027, 1, id // 10) for id in ids]
+        self.desk.write(f"{name}.parquet", id=ids, ts=times, price=prices)
+
+    def do_refused(self, rest):
+        reason, _, arguments = rest.partition(" ")
+        self.offers = self.desk.refused(f"publish @ {arguments}", f"[{reason}]")
+
+    def do_follow(self, rest):
+        number, _, condition = rest.partition(" ")
+        offer = self.offers[int(number) - 1]
+        assert ("CONDITION" in offer) == bool(condition), offer
+        self.desk.follow(offer.replace("CONDITION", shlex.quote(condition)))
+
+    def do_rows(self, rest):
+        assert self.desk.rows("SELECT id, price FROM @") == trades(rest.split())
+
+    def do_mv(self, rest):
+        source, target = map(self.path, rest.split())
+        source.rename(target)
+
+    def do_cp(self, rest):
+        shutil.copy(*map(self.path, rest.split()))
+
+    def do_rm(self, rest):
+        path = self.path(rest)
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
