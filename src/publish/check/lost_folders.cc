@@ -23,7 +23,7 @@ constexpr auto kTimeFolders =
 struct Unused {
   std::set<uint64_t> values;
   std::string first_file;
-  bool first_is_merged = false;
+  
   bool accepted = false;
 };
 
@@ -66,7 +66,7 @@ void ReportUnused(const Table& table, const std::map<uint64_t, Unused>& unused,
          {"lost_partition", named ? std::string(*name) : "",
           "it lay in a column=value folder, as others may have, but the table has no such column",
           std::format("{}; or confirm that you don't want the column with {}",
-                      PublishWithFolder(table, folders.first_file, folders.first_is_merged),
+                      PublishWithFolder(table, folders.first_file),
                       Command(table, "--allow-column-changes"))}});
   }
 }
@@ -100,7 +100,7 @@ Status FindLostFolders(Table& table, const format::Root& root,
         folders.values.insert(folder.value);
         if (folders.first_file.empty()) {
           folders.first_file = name;
-          folders.first_is_merged = named.absorbed;
+          
         }
         folders.accepted = folders.accepted || WasAccepted(root, named.entry.written_at);
       } else if (column->second != nullptr &&

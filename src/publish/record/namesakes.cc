@@ -4,7 +4,6 @@
 
 #include "format/columns/partition.h"
 #include "format/tree/name_prefix.h"
-#include "publish/export/export_paths.h"
 
 namespace lacuna::publish {
 namespace {
@@ -26,27 +25,6 @@ std::vector<std::string> NamesFromOtherBases(const StagedFile& file) {
   for (Path name = file.entry.name; IsValueFolder(above.filename()); above = above.parent_path()) {
     name = above.filename() / name;
     names.push_back(name);
-  }
-  return names;
-}
-
-// The names from which an export would have made the file's, by moving its folders' values into it.
-// Any of its folders may also have been plain.
-std::vector<std::string> WithValueFolders(rules::PlaceComparer& places, const StagedFile& file) {
-  constexpr size_t kNamesMax = 256;
-  const std::string& name = file.entry.name;
-  const std::string_view folders = std::string_view(name).substr(0, name.rfind('/') + 1);
-  std::vector<std::string> names = {name};
-  if (folders.find('-') == folders.npos) return names;
-  rules::Place stored;
-  for (const auto& column : file.schema->columns)
-    stored.folders.push_back({.column = rules::Place::HashOf(column.name), .gives_value = true});
-  for (size_t dash = 0; dash < folders.size() && names.size() < kNamesMax; ++dash) {
-    if (folders[dash] != '-') continue;
-    const size_t start = folders.rfind('/', dash) + 1;
-    const auto value = format::ParsePartitionFolder(name.substr(start, dash - start) + '=');
-    if (!value || !places.HasColumnsOf(stored, rules::Place::Of({&*value, 1}))) continue;
-    for (std::string other : std::vector(names)) names.push_back(other.replace(dash, 1, "="));
   }
   return names;
 }
@@ -82,10 +60,6 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
     for (const std::string& folder : folders) names.push_back(folder + name.substr(last));
     return {};
   };
-  // A file and what an earlier release's export wrote from it have only their names to be known by.
-  names.push_back(WithoutValueFolders(file.entry.name));
-  if (file.parts.empty())
-    std::ranges::move(WithValueFolders(places_, file), std::back_inserter(names));
   LACUNA_TRY(add_spellings(file.entry.name));
   std::erase(names, file.entry.name);
   const size_t from_own_base = names.size();
