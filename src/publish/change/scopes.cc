@@ -118,6 +118,13 @@ Status CheckScopeByNames(const format::Root& draft, const Change& change, const 
       !values.empty() && std::ranges::all_of(values, [&](const auto& value) {
         return format::FindColumn(draft.columns, value.column) != nullptr;
       });
+  // An export may have changed the name, so a scope with no file may still have rows.
+  const auto is_inside = [&](const Removal& each) { return terms.Of(each.name) == terms.Of(term); };
+  const auto is_unplaced = [](const StagedFile& file) { return !file.intent.appends; };
+  if (draft.properties.contains(kFromExportProperty) && !has_own_values &&
+      std::ranges::none_of(change.removals, is_inside) &&
+      std::ranges::any_of(change.files, is_unplaced))
+    return Folded(change, term, rules::Fold());
   for (const std::string& name : names) {
     LACUNA_ASSIGN(const std::optional<rules::Fold> fold, contents.FoldOf(name));
     if (fold && !terms.Cover(*fold) && (fold->is_copy || !has_own_values))

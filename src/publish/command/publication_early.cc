@@ -91,10 +91,13 @@ Result<bool> Publication::IsToBeSpread(const StagedFile& file) const {
 }
 
 Result<bool> Publication::Arrives(const StagedFile& file) const {
-  const Change alone = change_.Only(file, own_.intent);
-  LACUNA_ASSIGN(const Arrivals arrivals, SiftFiles(table_, start_, alone, change_.removals));
-  if (!arrivals.refused.empty()) return arrivals.refused.front().second;
-  return !arrivals.files.empty();
+  Change alone = change_.Only(file, own_.intent);
+  LACUNA_ASSIGN(Arrivals arrivals, SiftFiles(table_, start_, alone, change_.removals));
+  if (arrivals.refused.empty()) return !arrivals.files.empty();
+  // Only the refusal needs the command's words, which may be thousands of paths.
+  alone.typed = change_.typed;
+  LACUNA_ASSIGN(arrivals, SiftFiles(table_, start_, alone, change_.removals));
+  return arrivals.refused.at(0).second;
 }
 
 Result<std::vector<const StagedFile*>> Publication::NewFiles() const {

@@ -110,6 +110,7 @@ Result<bool> OnlyMends(Table& table, Damage damage, const PublishRequest& reques
     return false;
   }
   LACUNA_ASSIGN(std::vector<std::string> lost, ListLostFiles(table, damage));
+  if (!damage.silent.empty()) return false;
   std::ranges::sort(lost);
   const std::set<std::string> removed(request.remove.begin(), request.remove.end());
   std::set<std::string> kept;

@@ -605,10 +605,10 @@ EXPORTS = {
         copy: refused exported_file ./lake
         write new 40
         copy: publish ./new.parquet
-        write late 20@1
+        write late 22
         copy: refused exported_file ./late.parquet
         copy: follow 1
-        copy: rows 10 11 20 21 30 31 40 20@1""",
+        copy: rows 10 11 20 21 30 31 40 22""",
     "the names of a copy are no scopes": f"""{CORRECTED}
         export ./out
         copy: publish ./out
@@ -619,10 +619,10 @@ EXPORTS = {
     "a table's own export does not double it": f"""{FLAT}
         compact --sort-by id%10
         export ./out
-        publish ./out
-        rows 10 20 30 11 21 31
+        refused name_in_use ./out
         mv out out2/again
-        refused exported_file ./out2""",
+        refused exported_file ./out2
+        rows 10 20 30 11 21 31""",
     "an export replaces its scope only beside --based-on": f"""{PARTITIONS}
         publish --delete-where id=20 --mark
         export ./out --prefix day=2/
