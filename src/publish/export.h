@@ -20,7 +20,7 @@
 namespace lacuna::publish {
 
 // Writes the rows of `input` as these columns: see query/inspect/rewrite.h. No input means no rows.
-// `provenance` is for input/provenance.h's key.
+// `provenance` is the value for format::kProvenanceKey.
 using Rewriter = std::function<Status(const format::ByteSource* input,
                                       std::span<const format::ExportColumn> columns, File& output,
                                       std::string_view provenance)>;

@@ -325,7 +325,8 @@ publish::TypedCommand AsTyped(const CLI::App& command, const std::string& table)
   publish::TypedCommand typed{table};
   std::map<const CLI::Option*, size_t> counts;
   for (const CLI::Option* option : command.parse_order()) {
-    const std::string flag = option->get_name();
+    // get_name() is empty for a hidden option.
+    const std::string flag = (option->get_positional() ? "" : "--") + option->get_single_name();
     const size_t turn = counts[option]++;
     if (flag == "TABLE" || turn >= option->results().size()) continue;
     typed.words.push_back({flag == "PATH" ? "" : flag,

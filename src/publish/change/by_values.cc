@@ -11,6 +11,19 @@
 namespace lacuna::publish {
 namespace {
 
+// Under which the table has these bytes, with these values from their folders.
+Result<std::optional<std::string>> FindName(Table& table, const format::Root& draft, const StagedFile& file) {
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
+  const Digest& id = file.published_id();
+  LACUNA_TRY(contents.Load({&id, 1}));
+  for (const std::string& name :
+       contents.NamesOf(id, rules::Place::Of(file.entry.partition, file.source))) {
+    LACUNA_ASSIGN(const bool is_it, IsNameOf(file, name) ? contents.Has({name, id}) : false);
+    if (is_it) return std::optional(name);
+  }
+  return std::nullopt;
+}
+
 // Whether the table's rows with the upsert's keys are just its files' own, and all of those. It
 // then changes no row, whichever way it is meant.
 Result<bool> IsInForce(Table& table, const format::Root& draft, const Change& upsert,
@@ -18,11 +31,11 @@ Result<bool> IsInForce(Table& table, const format::Root& draft, const Change& up
   if (!upsert.columns.add.empty()) return false;
   uint64_t rows = 0;
   for (const StagedFile& file : upsert.files) {
-    LACUNA_ASSIGN(const std::string name, NameInTable(table, draft, file));
-    LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&name, 1}));
-    const std::optional<format::NamedFile>& named = found.front();
-    if (!named || named->id != file.published_id()) return false;
-    LACUNA_ASSIGN(const std::optional<uint64_t> left, CountRowsOf(table, name, *named, workspace));
+    LACUNA_ASSIGN(const std::optional<std::string> name, FindName(table, draft, file));
+    if (!name) return false;
+    LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&*name, 1}));
+    LACUNA_ASSIGN(const std::optional<uint64_t> left,
+                  CountRowsOf(table, *name, found.front().value_or(format::NamedFile()), workspace));
     if (left != file.entry.live_rows()) return false;
     rows += file.entry.live_rows();
   }
@@ -122,15 +135,8 @@ Status GiveFreeNames(Table& table, const format::Tree& tree, std::span<const Rem
 }
 
 Result<std::string> NameInTable(Table& table, const format::Root& draft, const StagedFile& file) {
-  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
-  const Digest& id = file.published_id();
-  LACUNA_TRY(contents.Load({&id, 1}));
-  for (const std::string& name :
-       contents.NamesOf(id, rules::Place::Of(file.entry.partition, file.source))) {
-    LACUNA_ASSIGN(const bool is_it, IsNameOf(file, name) ? contents.Has({name, id}) : false);
-    if (is_it) return name;
-  }
-  return file.entry.name;
+  LACUNA_ASSIGN(const std::optional<std::string> name, FindName(table, draft, file));
+  return name.value_or(file.entry.name);
 }
 
 }  // namespace lacuna::publish

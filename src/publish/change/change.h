@@ -129,7 +129,6 @@ struct Change {
   bool ends_declared_types = false;  // A source's schema chose the folders' types, and has gone.
   // By the name of a new file: the leaving one whose place it takes. Other files go last.
   std::map<std::string, std::string> predecessors;
-  std::map<std::string, std::shared_ptr<const std::set<std::string>>> forebears;  // not read
   std::map<std::string, NewMarks> marks;  // by name, in place of those that a file has
   std::string operation;                  // in place of the usual name
 

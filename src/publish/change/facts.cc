@@ -177,13 +177,19 @@ class Gatherer {
       LACUNA_ASSIGN(file.twin_stays, Stays({name, id}, file.scope == Scope::kReplaced));
       if (file.twin_stays) more.twin = name;
     }
+    const auto is_respelt = [&](const std::string& name) {
+      const size_t start = name.rfind('/') + 1;
+      const auto folder = places_.SpellingOf(name.substr(0, start), given.entry.name);
+      return folder && *folder + name.substr(start) == given.entry.name;
+    };
     LACUNA_ASSIGN(const auto last, contents_.LastFrom(given.source));
     if (std::ranges::any_of(names, is_own)) {
       // A path that has gone back to earlier bytes has a new file.
       file.bytes = last && last->id != id ? Bytes::kCopy : Bytes::kRecorded;
     } else if (std::ranges::any_of(undone, is_own)) {
       file.bytes = Bytes::kRolledBack;
-    } else if (last && last->id == id && std::ranges::count(names, last->name) > 0) {
+    } else if ((last && last->id == id && std::ranges::count(names, last->name) > 0) ||
+ std::ranges::any_of(names, is_respelt)) {
       file.bytes = Bytes::kRenamed;
     } else {
       file.bytes = Bytes::kCopy;

@@ -109,13 +109,12 @@ Status RecordFile(const Change& change, uint64_t version, const rules::File& fil
   LACUNA_TRY(contents.Load({&published.id, 1}));
   contents.Add(published, more.place,
                is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce);
-  if (syncs) return {};
   // With --keep-name the path says nothing of the name, and a job may use it for any scope.
   const bool has_kept_name = more.term && !given.source.native().ends_with(published.name);
-  if (!has_kept_name) contents.NoteSource(published, given.source);
-  contents.NoteComing(published, version);
+  if (!syncs && !has_kept_name) contents.NoteSource(published, given.source);
+  if (!syncs) contents.NoteComing(published, version);
   // An export's names are those of another table's files, whose rows it may have moved.
-  if (given.exported && !more.term && !change.is_narrowed) {
+  if (given.exported && !more.term && !change.is_narrowed && !syncs) {
     contents.SetFold(published.name, rules::Fold());
   } else if (!(change.replace_all && file.intent.rewrites) &&
              (file.scope != Scope::kOutside || file.name != rules::Name::kFree ||

@@ -117,7 +117,7 @@ Result<std::string> FindRewrite(const Rewrites& rewrites, const rules::Published
     if (!places.Overlap(contents.PlaceOf(file), one->second.place)) continue;
     for (const rules::Published& output : one->second.outputs) {
       LACUNA_ASSIGN(const bool has_it, contents.Has(output));
-      if (has_it) return output.name;
+      if (has_it && output != file) return output.name;
     }
   }
   return std::string();

@@ -348,7 +348,7 @@ Status Publication::TurnFoldersIntoCondition() {
                                           : GoesByValues(table_, head_->root));
   if (!by_values) return {};
   (replaces ? request_.replace_where : request_.delete_where) = condition;
-  folders.clear();
+  folders_ = std::exchange(folders, {});
   return {};
 }
 

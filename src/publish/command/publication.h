@@ -152,6 +152,9 @@ class Publication {
 
   const Rulings own_rulings_ = request_.rulings;
   std::vector<PublishRequest> lists_options_;
+  // Of --replace or --remove, if they have become the request's condition. A retry goes by these,
+  // since the table may have gone by names in its first run.
+  std::vector<std::string> folders_;
 
   const Workspace workspace_;
   std::vector<InputFile> inputs_;

@@ -104,9 +104,12 @@ Digest Publication::DigestOfWords(std::span<const InputFile> inputs) const {
   out.String(table_.name());
   for (const InputFile& input : inputs) out.String(input.name);
   for (const Path& list : request_.staged_lists) out.String(list.filename().native());
-  for (const std::string& name : request_.remove) out.String("--remove=" + name);
+  for (const std::string& name : folders_.empty() ? request_.remove : folders_)
+    out.String("--remove=" + name);
   for (const auto& [name, id] : request_.resolved_removals) out.String("--remove=" + name);
-  for (const std::string& name : request_.replace) out.String("--replace=" + name);
+  const bool replaces_folders = change_.replaces_rows && !folders_.empty();
+  for (const std::string& name : replaces_folders ? folders_ : request_.replace)
+    out.String("--replace=" + name);
   if (request_.append || !request_.before.empty()) out.String("--before=" + request_.before);
   for (const std::string& name : request_.columns.drop) out.String("--drop-column=" + name);
   for (const std::string& name : request_.columns.add) out.String("--add-column=" + name);
@@ -116,7 +119,7 @@ Digest Publication::DigestOfWords(std::span<const InputFile> inputs) const {
   if (request_.columns.allow_changes && inputs_.empty() && request_.staged_lists.empty()) {
     out.String("--allow-column-changes");
   }
-  if (change_.deletes()) {
+  if (change_.deletes() && folders_.empty()) {
     Change typed{.delete_where = change_.delete_where, .keys = change_.keys};
     typed.keys.folders.clear();
     const auto [by, text] = typed.RemarkOnDeletion();
@@ -152,8 +155,13 @@ StagedOptions Publication::AskedOptions(const Reading& reading) const {
   StagedOptions options = Options();
   std::erase_if(options, [&](const StagedOption& option) {
     return option.name == "remove" || option.name == "key-folders" ||
-           (option.name == "append" && unmended.lacked_append);
+           (option.name == "append" && unmended.lacked_append) ||
+           (option.name.ends_with("-where") && !folders_.empty());
   });
+  for (const std::string& name : folders_) {
+    if (change_.replaces_rows) options.push_back({"replace", name});
+    options.push_back({"remove", name});
+  }
 
   for (const std::string& name : unmended.removals) options.push_back({"remove", name});
   if (std::string values = KeyValuesOf(change_.keys, start_, reading); !values.empty())

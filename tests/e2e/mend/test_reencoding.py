@@ -175,7 +175,7 @@ def test_rewrites_leave_the_chunks_that_they_keep_alone(cluster, table, tmp_path
     cluster.run("compact", table)
     assert len(names(cluster, table)) == 1
     assert fetched_by(cluster, table) == 0
-    cluster.publish(table, "--remove=0.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=0.parquet")
     assert fetched_by(cluster, table) == 0
     cluster.publish(table, f"--delete-where=seq = {rows[1]['seq'][0]}")
     assert 0 < fetched_by(cluster, table) < whole / 4

@@ -16,7 +16,7 @@ def loaded(desk):
 
 
 ALL = "./fix.parquet --replace-all"
-UPSERT = "./fix.parquet --upsert-by id --allow-duplicates"
+UPSERT = "./fix.parquet --by-values --upsert-by id --allow-duplicates"
 SPAN = "./fix.parquet --delete-where id=1"
 DELETION = "--delete-where id=1"
 ROWS = {ALL, UPSERT, SPAN, DELETION}
@@ -32,7 +32,7 @@ MEANWHILE = {
     "publish @ --remove a.parquet": ROWS - {DELETION},
     "publish @ ./other.parquet --replace-all": ROWS - {DELETION},
     "publish @ ./later.parquet": ROWS,
-    "publish @ ./later.parquet --upsert-by id; compact @": ROWS,
+    "publish @ ./later.parquet --by-values --upsert-by id; compact @": ROWS,
     "drop @; publish @ ./other.parquet": ROWS,
 }
 
@@ -79,7 +79,7 @@ def test_joined_lists_go_by_the_older(desk, order):
 
 def test_expiry_hides_no_deletion_from_a_replacement(desk):
     desk.run("compact @")
-    desk.publish("./fix.parquet --replace a.parquet --split-compacted --stage ./list")
+    desk.publish("./fix.parquet --replace a.parquet --stage ./list")
     desk.publish(DELETION)
     desk.publish("./other.parquet")
     desk.run("compact @")

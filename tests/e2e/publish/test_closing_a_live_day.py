@@ -76,7 +76,7 @@ def test_rows_since_tells_new_rows_from_old_after_a_merge_and_corrections(desk, 
         if x == 60:
             desk.publish("./lake")
     desk.publish("./lake")
-    desk.publish(f"{desk.write('fix.parquet', x=[62], note=['b'])} --upsert-by x")
+    desk.publish(f"{desk.write('fix.parquet', x=[62], note=['b'])} --by-values --upsert-by x")
     desk.run(f"{merge} @")
     since = "SELECT list(x) FROM rows_since('@', 3)"
     assert desk.rows(since) == [([62, 63, 64, 65],)]

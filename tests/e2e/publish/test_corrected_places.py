@@ -14,7 +14,7 @@ from support.live_tables import MERGED_AT
 
 
 def upsert(desk, name, flags="", **columns):
-    return desk.publish(f"{desk.write(name, **columns)} --upsert-by id {flags}")
+    return desk.publish(f"{desk.write(name, **columns)} --by-values --upsert-by id {flags}")
 
 
 def hours(desk, *names):
@@ -53,9 +53,9 @@ def test_new_rows_keep_their_order_when_an_old_file_is_cut_out_from_among_them(d
     desk.write("old/b.parquet", id=[1])
     desk.publish("./old")
     desk.publish(desk.write("c.parquet", id=[2, 3, 4]))
-    desk.publish(f"{desk.write('fix.parquet', id=[3])} --upsert-by id")
+    desk.publish(f"{desk.write('fix.parquet', id=[3])} --by-values --upsert-by id")
     desk.run("compact @")
-    desk.publish("--remove a.parquet --split-compacted")
+    desk.publish("--remove a.parquet")
     assert desk.rows("SELECT list(id) FROM rows_since('@', 1)") == [([2, 3, 4],)]
 
 
@@ -71,7 +71,7 @@ def test_a_late_file_goes_between_the_corrections_of_its_neighbours_ends(desk, u
     correct(desk, "fix.parquet", 4, 3)
     desk.run(upkeep)
     late = desk.write("b.parquet", id=[50], sym=["A"], ts=[0], px=[0])
-    desk.publish(f"{late} --before c.parquet --split-compacted")
+    desk.publish(f"{late} --before c.parquet")
     assert desk.column("id") == [0, 1, 2, 3, 50, 4, 5, 6, 7]
 
 
@@ -82,7 +82,7 @@ def test_the_rows_of_a_file_that_was_wholly_corrected_stay_between_its_neighbour
     for name, first in (("a.parquet", 20), ("c.parquet", 30)):
         desk.run(upkeep)
         desk.write(name, id=[first], sym=["A"], ts=[0], px=[0])
-        desk.publish(f"./{name} --replace {name} --split-compacted")
+        desk.publish(f"./{name} --replace {name}")
     assert desk.column("id") == [20, 4, 5, 6, 7, 30]
 
 
@@ -93,7 +93,7 @@ def test_a_file_that_replaces_a_correction_takes_its_places(desk, upkeep):
     for px in (2, 3):
         desk.run(upkeep)
         desk.write("fix.parquet", id=[9, 2, 0], px=[px] * 3)
-        desk.publish("./fix.parquet --replace fix.parquet --split-compacted")
+        desk.publish("./fix.parquet --replace fix.parquet")
         assert desk.rows() == [(0, px), (1, 0), (2, px), (3, 0), (9, px)]
 
 
@@ -104,7 +104,7 @@ def test_a_resort_and_a_cut_keep_the_order_of_tied_rows(desk, px):
     desk.run("compact @ --sort-by sym,ts")
     assert desk.column("id") == [1, 3, 5, 7, 9, 11, 0, 2, 4, 6, 8, 10]
     desk.write("b.parquet", id=[50], sym=["A"], ts=[1], px=[0])
-    desk.publish("./b.parquet --replace b.parquet --split-compacted")
+    desk.publish("./b.parquet --replace b.parquet")
     assert desk.column("id") == [1, 3, 0, 2, 50, 9, 11, 8, 10]
 
 
@@ -130,14 +130,14 @@ def test_an_export_has_corrections_of_other_types_and_folders_in_their_places(de
     desk.publish("--rename-column px=price")
     desk.write("fixes/day=1/fix.parquet", note=["x"], id=[0], price=[2**40])
     desk.write("fixes/day=2/fix.parquet", id=[3], price=[7], note=["y"])
-    desk.publish("./fixes --upsert-by id")
+    desk.publish("./fixes --by-values --upsert-by id")
     desk.run(f"export @ ./out {flags}")
     rows = desk.rows("SELECT id, price, note, day FROM @")
     assert [row[0] for row in rows] == [0, 1, 2, 3, 4]
     exported = pq.read_table(desk.folder / "out", columns=["id", "price", "note", "day"])
     assert [tuple(row.values()) for row in exported.to_pylist()] == rows
     desk.table += "_copy"
-    for again in ("./out", "./out", "./fixes --upsert-by id", "./fixes", "./lake"):
+    for again in ("./out", "./out", "./fixes --by-values --upsert-by id", "./fixes", "./lake"):
         desk.run(f"publish @ {again}", check=again == "./out")
         assert desk.rows("SELECT id, price, note, day FROM @") == rows
 
@@ -168,7 +168,7 @@ def test_a_replaced_correction_of_the_last_rows_goes_by_its_keys_too(desk, setti
     for new in ([8, 7], [9]):
         desk.run(upkeep)
         desk.write("fix.parquet", id=[*new, 2, 1])
-        desk.publish("./fix.parquet --replace fix.parquet --split-compacted")
+        desk.publish("./fix.parquet --replace fix.parquet")
         assert desk.column("id") == [0, 1, 2, *new]
 
 
@@ -223,14 +223,14 @@ def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk,
     desk.publish("./lake")
     desk.write(f"fixes/{fix}.parquet", id=[22, 20])
     desk.write("fixes/other.parquet", id=[32, 30])
-    desk.publish("./fixes --upsert-by id")
+    desk.publish("./fixes --by-values --upsert-by id")
     desk.run("export @ ./out")
     assert pq.read_table(min((desk.folder / "out").iterdir()))["id"].to_pylist() == [10, 12]
     assert pq.read_table(desk.folder / "out")["id"].to_pylist() == desk.column("id")
     for ids, flags in (([20, 21, 22], flag), ([23, 20], "")):
         desk.run(upkeep)
         desk.write("lake/2/a.parquet", id=ids)
-        desk.publish(f"./lake/2 --base ./lake --replace 2/ --split-compacted {flags}")
+        desk.publish(f"./lake/2 --base ./lake --replace 2/ {flags}")
         assert desk.column("id") == [10, 12, *ids, 30, 32, 40, 42]
     desk.publish(f"{desk.write('late.parquet', id=[15])} --before 2/a.parquet")
     assert desk.column("id") == [10, 12, 15, 23, 20, 30, 32, 40, 42]
@@ -295,7 +295,7 @@ def test_every_answer_is_that_of_a_table_which_was_right_from_the_start(desk, sh
     for turn, ids in enumerate([scattered[0], range(30_000, 45_000), scattered[1]]):
         for i in ids:
             prices[i] = -1 - turn
-        desk.publish(f"{write(f'fix{turn}.parquet', ids)} --upsert-by id")
+        desk.publish(f"{write(f'fix{turn}.parquet', ids)} --by-values --upsert-by id")
     desk.run(f"publish {desk.table}_right {write('right.parquet', range(rows))}")
     for sql in QUERIES:
         assert desk.rows(sql) == desk.rows(sql.replace("@", "@_right")), sql
@@ -358,7 +358,7 @@ def test_scattered_corrections_do_not_make_the_latest_time_cost_a_column(make_cl
     for day in range(60):
         write(f"lake/{day}.parquet", range(5000 * day, 5000 * (day + 1)))
     desk.publish("./lake")
-    desk.publish(f"{write('fix.parquet', range(7, 300_008, 5000))} --upsert-by id")
+    desk.publish(f"{write('fix.parquet', range(7, 300_008, 5000))} --by-values --upsert-by id")
     answer = desk.cluster.host.query(f"SELECT max(ts) FROM {desk.table}")
     assert answer["stats"]["chunks_fetched"] <= 10
 

@@ -25,7 +25,7 @@ def test_a_new_folder_with_an_earlier_corrections_name_and_bytes_is_in_doubt(
 
     def upsert(day, state):
         fix = write(tmp_path / day / "fix.parquet", symbol=["A"], state=[state])
-        return "publish", "dated", fix.parent, "--upsert-by=symbol"
+        return "publish", "dated", fix.parent, "--by-values", "--upsert-by=symbol"
 
     cluster.publish("dated", write(tmp_path / "a.parquet", symbol=["A"], state=["open"]))
     cluster.run(*upsert("monday", "halted"))
@@ -53,7 +53,7 @@ def test_a_job_that_writes_to_one_path_may_have_many_empty_days(shared_cluster, 
     cluster.publish("quiet", write(tmp_path / "a.parquet", id=[1, 2, 3], x=[0, 0, 0]))
     for day in ([1], [], [2], [], [3], [], []):
         ids = pa.array(day, pa.int64())
-        cluster.publish("quiet", write(tmp_path / "fix.parquet", id=ids, x=ids), "--upsert-by=id")
+        cluster.publish("quiet", write(tmp_path / "fix.parquet", id=ids, x=ids), "--by-values", "--upsert-by=id")
     assert values(cluster, "quiet") == [1, 2, 3]
 
 
@@ -64,7 +64,7 @@ def test_the_same_bytes_correct_each_partition(shared_cluster, tmp_path):
     cluster.publish("days", tmp_path / "lake")
     for day in range(4):
         fix = write(tmp_path / f"fixes/day={day}/fix.parquet", id=[1], x=[1])
-        cluster.publish("days", fix, "--upsert-by=day,id")
+        cluster.publish("days", fix, "--by-values", "--upsert-by=day,id")
     assert values(cluster, "days") == [0] * 4 + [1] * 4
 
 
@@ -121,7 +121,7 @@ def test_erase_keeps_its_copy_and_carries_a_mark_that_came_meanwhile(shared_clus
 def test_upserting_again_mends_a_lost_file_under_its_second_name(
     cluster, tmp_path, first_name_is_free
 ):
-    upsert = "t", tmp_path / "fixes", "--upsert-by=x"
+    upsert = "t", tmp_path / "fixes", "--by-values", "--upsert-by=x"
     cluster.publish("t", write(tmp_path / "a.parquet", x=[1, 2, 3]))
     for keys in ([1], [2, 4]):
         write(tmp_path / "fixes/fix.parquet", x=keys)
@@ -147,7 +147,7 @@ def test_an_upsert_passes_over_no_correction_that_was_only_appended(desk, folder
     desk.write("lake/fixes/f.parquet", id=[1], px=[99])
     desk.publish("./lake")
     desk.run("compact @")
-    job = f"publish @ ./{folder} --upsert-by id"
+    job = f"publish @ ./{folder} --by-values --upsert-by id"
     desk.follow(desk.refused(job, "f.parquet was published without --upsert-by")[way])
     desk.run(job + " --append" * (way == 0))
     assert sorted(desk.column("px")) == prices
@@ -157,9 +157,9 @@ def test_a_lake_that_was_loaded_plainly_goes_on_by_upserts(desk):
     desk.write("lake/0.parquet", id=[1, 2], px=[0, 0])
     desk.publish("./lake")
     for px in (1, 2):
-        desk.publish("./lake --upsert-by id")
+        desk.publish("./lake --by-values --upsert-by id")
         desk.write(f"lake/{px}.parquet", id=[1], px=[px])
-        desk.publish("./lake --upsert-by id")
+        desk.publish("./lake --by-values --upsert-by id")
     assert sorted(desk.rows()) == [(1, 2), (2, 0)]
 
 
@@ -168,7 +168,7 @@ def test_the_row_numbers_of_a_filtered_frame_become_a_column_only_if_asked(desk,
     frame = pd.read_parquet(desk.write("a.parquet", id=range(9), px=[0] * 9))
     desk.publish("./a.parquet")
     frame[frame.id.isin([1, 2, 7])].assign(px=1).to_parquet(desk.folder / "fix.parquet")
-    desk.publish(f"./fix.parquet --upsert-by id {flag}")
+    desk.publish(f"./fix.parquet --by-values --upsert-by id {flag}")
     desk.run("compact @")
     desk.run("export @ ./out")
     assert desk.rows("FROM @ WHERE id = 7") == [(7, 1, 7) if flag else (7, 1)]

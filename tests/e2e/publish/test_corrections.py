@@ -52,7 +52,7 @@ def test_a_corrected_hour_stays_in_place(cluster, table, tmp_path, compacted, na
     if compacted:
         cluster.run("compact", table)
     files = hour_file(tmp_path, 14), hour_file(tmp_path, hour, 2.0, name)
-    flags = f"--remove={hour}.parquet", "--split-compacted"
+    flags = (f"--remove={hour}.parquet",)
     cluster.publish(table, *files[:: -1 if hour == 13 else 1], *flags)
     expected = [(h, 2.0 if h == hour else 1.0) for h in range(10, 15)]
     assert in_order(cluster, table) == expected
@@ -68,7 +68,7 @@ def test_a_correction_of_a_day_that_was_sorted_together(cluster, table, tmp_path
     cluster.publish(table, *(hour(h, 1.0) for h in range(10, 15)))
     cluster.run("compact", table, "--sort-by=symbol,hour")
     for h in (11, 13):
-        correction = (hour(h, 2.0), f"--remove={h}.parquet", "--split-compacted")
+        correction = (hour(h, 2.0), f"--remove={h}.parquet")
         cluster.run("publish", table, *correction, "--dry-run")
         cluster.publish(table, *correction)
     expected = [(h, 1.0 + h % 2) for h in range(10, 15)]
@@ -98,7 +98,7 @@ def test_a_span_that_is_deleted_and_replaced_stays_in_place(cluster, table, tmp_
         cluster.run("compact", table)
     cluster.publish(table, hour_file(tmp_path, 11, 2.0, "new"), "--delete-where=hour = 11")
     assert in_order(cluster, table) == [(10, 1.0), (11, 2.0), (12, 1.0), (13, 1.0)]
-    cluster.publish(table, "--remove=12.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=12.parquet")
     assert values(cluster, table, "hour") == [10, 11, 13]
 
 
@@ -119,7 +119,7 @@ def test_the_order_and_the_new_rows_through_a_random_history(cluster, table, tmp
     for step in range(1, 22):
         kind = draw.choice(["append", "compact", "correct", "correct", "remove"])
         chosen = draw.sample(sorted(hours), min(len(hours), draw.randint(1, 2)))
-        flags = [*(f"--remove={h}.parquet" for h in chosen), "--split-compacted"]
+        flags = [*(f"--remove={h}.parquet" for h in chosen)]
         if kind == "append" or len(hours) < 4:
             new = dict.fromkeys(range(last + 1, (last := last + 3) + 1), float(step))
             token = cluster.publish(table, *(hour_file(tmp_path, *each) for each in new.items()))
@@ -149,16 +149,16 @@ def test_a_rewrite_does_not_undo_the_return_of_deleted_rows(cluster, table, tmp_
     if compact == "before":
         cluster.run("compact", table)
     basis = cluster.publish(table, "--delete-where=x < 3")
-    rewrite = (write(tmp_path / "r.parquet", x=[3]), "--remove=f.parquet", "--split-compacted")
+    rewrite = (write(tmp_path / "r.parquet", x=[3]), "--remove=f.parquet")
     cluster.run("publish", table, *rewrite, "--stage", tmp_path / "list")
-    cluster.publish(table, file, "--remove=f.parquet", "--split-compacted")
+    cluster.publish(table, file, "--remove=f.parquet")
     if compact == "after":
         cluster.run("compact", table)
     assert since(cluster, table, f"'{basis}'") == [1, 2, 3]
     assert "file_replaced" in refusal(cluster, "publish", table, *rewrite, "--based-on", basis)
     assert "file_replaced" in refusal(cluster, "commit", tmp_path / "list")
     # A file that nobody has touched may still be rewritten.
-    other = (write(tmp_path / "s.parquet", x=[40]), "--remove=g.parquet", "--split-compacted")
+    other = (write(tmp_path / "s.parquet", x=[40]), "--remove=g.parquet")
     cluster.publish(table, *other, "--based-on", basis)
     assert values(cluster, table) == [1, 2, 3, 40]
 
@@ -248,7 +248,7 @@ def test_a_rollback_to_a_merged_file_hides_no_row(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "f.parquet", x=[1, 2]))
     cluster.publish(table, write(tmp_path / "g.parquet", x=[3, 4]))
     cluster.run("compact", table)
-    cluster.publish(table, "--remove=f.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=f.parquet")
     cluster.publish(table, "--delete-where=x = 3")
     cluster.run("rollback", table, 3)
     assert since(cluster, table, 4) == [1, 2]
@@ -321,7 +321,7 @@ def test_a_correction_of_a_files_times_stays_in_place(
     cluster.publish(table, file(6), file(9), file(12))
     if compacted:
         cluster.run("compact", table)
-    job = (file(hour), "--remove=9.parquet", "--split-compacted")
+    job = (file(hour), "--remove=9.parquet")
     asked(cluster, table, *job, last=hour == 5, in_doubt=compacted or hour == 5)
     assert in_order(cluster, table, "x") == [(x,) for x in order]
 
@@ -354,7 +354,7 @@ def test_a_compaction_carries_nothing_past_a_sorted_piece(cluster, table, tmp_pa
     cluster.publish(table, *(hour_file(tmp_path, h) for h in range(9, 14)))
     cluster.run("compact", table, "--sort-by=hour")
     for h in corrected:
-        correction = (hour_file(tmp_path, h, 2.0), f"--remove={h}.parquet", "--split-compacted")
+        correction = (hour_file(tmp_path, h, 2.0), f"--remove={h}.parquet")
         cluster.publish(table, *correction)
     cluster.publish(table, *(hour_file(tmp_path, h) for h in (14, 15)))
     cluster.run("compact", table)
@@ -394,7 +394,7 @@ def test_places_in_a_table_that_was_sorted_together(
     if expired:
         cluster.run("expire", table, "--older-than=0", "--keep-last=1")
     removals = (f"--remove={day}.parquet" for day in removed)
-    job = (table, *(file(*each) for each in new.items()), *removals, "--split-compacted")
+    job = (table, *(file(*each) for each in new.items()), *removals)
     if expired:  # Only the version before the sort had each day's own bounds.
         assert "[place_in_doubt]" in refusal(cluster, "publish", *job)
         if len(new) == 1:

@@ -19,14 +19,14 @@ def test_a_folder_that_widens_a_key_replaces_no_other_row(desk):
     desk.publish("./lake")
     desk.write("fixes/strike=97.5/f.parquet", id=[1], px=[1])
     desk.write("fixes/strike=97/f.parquet", id=[1], px=[2])
-    desk.publish("./fixes --upsert-by strike,id")
+    desk.publish("./fixes --by-values --upsert-by strike,id")
     assert desk.rows("SELECT strike, px FROM @ ORDER BY 1") == [(97, 2), (97.5, 1), (98, 98)]
 
 
 def test_a_first_upsert_compares_keys_in_their_chosen_type(desk):
     desk.write("fixes/h=9/a.parquet", id=[1], px=[1])
     desk.write("fixes/h=09/b.parquet", id=[1], px=[2])
-    done = desk.run("publish @ ./fixes --upsert-by h,id --partition-type h=INTEGER", check=False)
+    done = desk.run("publish @ ./fixes --by-values --upsert-by h,id --partition-type h=INTEGER", check=False)
     assert "duplicate_key" in done.stderr
 
 
@@ -69,9 +69,9 @@ def test_a_float_key_of_another_width_is_refused(desk, narrow):
         ours, theirs = theirs, ours
     desk.publish(desk.write("a.parquet", strike=ours, bid=[1]))
     desk.write("fix.parquet", strike=theirs, bid=[2])
-    desk.refused("publish @ ./fix.parquet --upsert-by strike", "bad_key")
+    desk.refused("publish @ ./fix.parquet --by-values --upsert-by strike", "bad_key")
     desk.write("fix.parquet", strike=ours, bid=[2])
-    desk.publish("./fix.parquet --upsert-by strike")
+    desk.publish("./fix.parquet --by-values --upsert-by strike")
     assert desk.column("bid") == [2]
 
 
@@ -118,7 +118,7 @@ def test_nor_is_a_name_in_a_list_taken_for_another(desk):
     assert desk.column("x") == [1]
 
 
-@pytest.mark.parametrize("use", ["{} --upsert-by strike", "--delete-keys {} --key-columns strike"])
+@pytest.mark.parametrize("use", ["{} --by-values --upsert-by strike", "--delete-keys {} --key-columns strike"])
 @pytest.mark.parametrize("row", [0, 1])
 def test_in_a_widened_column_a_key_has_the_width_of_its_row(desk, use, row):
     ours, theirs = [floats(100.1), pa.array([200.1])], [pa.array([100.1]), floats(200.1)]
@@ -135,9 +135,9 @@ def test_a_new_float_key_goes_into_a_widened_column_once(desk):
     desk.publish(desk.write("a.parquet", strike=[200.1], bid=[1]))
     desk.write("fixes/a.parquet", strike=floats(100.1), bid=[2])
     twin = desk.write("fixes/b.parquet", strike=[100.1], bid=[3])
-    desk.refused("publish @ ./fixes --upsert-by strike", "duplicate_key")
+    desk.refused("publish @ ./fixes --by-values --upsert-by strike", "duplicate_key")
     twin.unlink()
-    desk.publish("./fixes --upsert-by strike")
+    desk.publish("./fixes --by-values --upsert-by strike")
     assert sorted(desk.column("bid")) == [1, 2]
 
 
@@ -176,4 +176,4 @@ def test_an_index_of_integers_that_the_table_has_may_be_row_numbers(desk, kind):
 def test_a_key_that_was_rounded_to_a_float_does_not_pass_for_a_new_one(desk):
     desk.publish(desk.write("a.parquet", strike=[100.123456789], bid=[1]))
     desk.write("fix.parquet", strike=floats(100.123456789), bid=[2])
-    desk.refused("publish @ ./fix.parquet --upsert-by strike", "bad_key")
+    desk.refused("publish @ ./fix.parquet --by-values --upsert-by strike", "bad_key")

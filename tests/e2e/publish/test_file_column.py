@@ -56,7 +56,7 @@ def test_it_lasts_through_compactions_and_corrections(shared_cluster, tmp_path, 
     cluster.publish(table, "--delete-where=x IN (0, 1, 22)")
     left = {x: name for x, name in ALL.items() if x not in (0, 1, 22)}
     check(cluster.host, table, left)
-    cluster.publish(table, "--remove=BBB/day.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=BBB/day.parquet")
     check(cluster.host, table, {x: name for x, name in left.items() if x // 10 != 1})
     assert dict(cluster.host.rows(f"SELECT x, _file FROM {table} AT (VERSION => 4)")) == ALL
 
@@ -67,7 +67,7 @@ def test_it_lasts_when_a_correction_cuts_a_merged_file(shared_cluster, tmp_path,
     fill(cluster, table, tmp_path)
     cluster.run("compact", table, *flags)
     correction = write(tmp_path / "BBB/day.parquet", x=[10], lot=[1])
-    replace = ["--base", tmp_path, "--replace=BBB/day.parquet", "--split-compacted"]
+    replace = ["--base", tmp_path, "--replace=BBB/day.parquet"]
     cluster.publish(table, correction, *replace, "--allow-column-changes")
     left = {x: name for x, name in ALL.items() if x not in (11, 12, 13)}
     check(cluster.host, table, left)

@@ -37,7 +37,7 @@ def test_small_files_become_one_row_group_with_every_row_in_its_place(shared_clu
     cluster.run("check", "joined")
 
     cluster.publish("joined", *files)
-    cluster.publish("joined", "--remove", "00003.parquet", "--split-compacted")
+    cluster.publish("joined", "--remove", "00003.parquet")
     cluster.publish("joined", "--delete-where", "x = 20")
     left = [x for x in range(rows) if x not in (6, 7, 20)]
     assert in_order(cluster, "joined") == left

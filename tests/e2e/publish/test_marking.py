@@ -121,7 +121,7 @@ def test_the_pieces_of_a_merged_file_lack_its_marked_rows(cluster, table, tmp_pa
     cluster.run("compact", table, *flags)
     mark(cluster, table, 3, 14, 25)
     fixed = write(tmp_path / "1.parquet", x=[99])
-    cluster.publish(table, fixed, "--replace=1.parquet", "--split-compacted")
+    cluster.publish(table, fixed, "--replace=1.parquet")
     assert xs(cluster, table) == [*without(3)[:9], 99, *without(25)[20:]]
 
 
@@ -134,7 +134,7 @@ def test_replacing_a_file_with_itself_brings_its_rows_back(cluster, table, tmp_p
 @pytest.mark.parametrize("then", ["files", "erase", "compact"])
 def test_a_replacement_from_before_the_marks_fails(cluster, table, tmp_path, then):
     def stage(file, *flags):
-        cluster.run("publish", table, *flags, "--split-compacted", "--stage", tmp_path / file)
+        cluster.run("publish", table, *flags, "--stage", tmp_path / file)
         return tmp_path / file
 
     again = write(tmp_path / "again.parquet", x=range(9, -1, -1))

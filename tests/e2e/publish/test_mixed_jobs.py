@@ -42,7 +42,7 @@ class Month:
         old = self.random.choice(self.rows)
         new = Row(self.random.choice([old.strike, old.strike, 97.5]), old.id, next(self.serials))
         folder = self.write([new], self.random.choice(["", "mon/"]))
-        return f"{folder} --upsert-by strike,id", lambda row: row[:2] == new[:2], [new]
+        return f"{folder} --by-values --upsert-by strike,id", lambda row: row[:2] == new[:2], [new]
 
     def delete(self):
         old = self.random.choice(self.rows)
@@ -51,7 +51,7 @@ class Month:
 
     def replace_folder(self):
         rows = self.fresh(strike := self.random.choice(STRIKES))
-        flags = f"--replace strike={strike}/ --append --split-compacted"
+        flags = f"--replace strike={strike}/ --append"
         return f"{self.write(rows)} {flags}", lambda row: row.strike == strike, rows
 
     def replace_all(self):

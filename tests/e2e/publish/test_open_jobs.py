@@ -75,7 +75,7 @@ def test_two_new_corrections_with_their_paths_old_bytes_are_not_dropped(desk):
         files = [desk.write(f"fixes/{day}-{x}.parquet", sym=[x], state=[state]) for x in "AB"]
         for file in files:
             os.utime(file, (night, night))
-        went_on = succeeds(desk, "publish @ ./fixes --upsert-by sym --allow-duplicates")
+        went_on = succeeds(desk, "publish @ ./fixes --by-values --upsert-by sym --allow-duplicates")
         for file in files:
             file.unlink()
     assert not went_on or desk.column("state") == ["halted", "halted"]
@@ -105,11 +105,11 @@ def test_skip_takes_a_new_file_with_the_bytes_that_a_rollback_took_out(desk):
 
 def test_a_copied_folder_with_one_old_correction_needs_no_flag(desk):
     old = desk.write("fixes/1.parquet", id=[1, 2])
-    desk.publish("./fixes --upsert-by id")
+    desk.publish("./fixes --by-values --upsert-by id")
     desk.publish("--delete-where id=2")
     os.utime(old, (1, 1))
     desk.write("fixes/2.parquet", id=[3])
-    assert succeeds(desk, "publish @ ./fixes --upsert-by id")
+    assert succeeds(desk, "publish @ ./fixes --by-values --upsert-by id")
 
 
 def test_one_version_is_copied_day_by_day_after_a_row_has_changed_its_day(desk):
@@ -117,7 +117,7 @@ def test_one_version_is_copied_day_by_day_after_a_row_has_changed_its_day(desk):
         desk.write(f"lake/day={day}/a.parquet", id=[10 * day, 10 * day + 1])
     desk.publish("./lake")
     desk.write("fixes/day=2/f.parquet", id=[11])
-    desk.publish("./fixes --upsert-by id")
+    desk.publish("./fixes --by-values --upsert-by id")
     for day in (1, 2):
         desk.run(f"export @ ./{day} --where day={day}")
         assert succeeds(desk, f"publish {desk.table}_copy ./{day}")

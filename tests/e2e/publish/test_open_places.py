@@ -38,14 +38,14 @@ def test_feeds_that_commit_in_turn_to_two_folders_are_merged(make_cluster, tmp_p
 def test_new_rows_keep_their_ties_after_a_resort_with_old_ones(desk):
     desk.publish(desk.write("a.parquet", id=[0], ts=[0]))
     desk.publish(desk.write("b.parquet", id=[1, 2], ts=[1, 1]))
-    desk.publish(f"{desk.write('fix.parquet', id=[1], ts=[1])} --upsert-by id")
+    desk.publish(f"{desk.write('fix.parquet', id=[1], ts=[1])} --by-values --upsert-by id")
     desk.run("compact @ --sort-by ts")
     assert desk.rows("SELECT list(id) FROM rows_since('@', 1)") == [([1, 2],)]
 
 
 def correct_second_of_three(desk):
     desk.publish(desk.write("a.parquet", id=[1, 2, 3], px=[0] * 3))
-    desk.publish(f"{desk.write('fix.parquet', id=[2], px=[1])} --upsert-by id")
+    desk.publish(f"{desk.write('fix.parquet', id=[2], px=[1])} --by-values --upsert-by id")
 
 
 @fails("the rows have the order of the new files")
@@ -70,10 +70,10 @@ def test_late_rows_of_a_wholly_corrected_day_stay_before_the_next_after_a_resort
     for day in (1, 2):
         desk.write(f"lake/d{day}/a.parquet", id=[10 * day, 10 * day + 1], sym=["A", "B"])
     desk.publish("./lake")
-    desk.publish(f"{desk.write('fix.parquet', id=[11, 10], sym=['B', 'A'])} --upsert-by id")
+    desk.publish(f"{desk.write('fix.parquet', id=[11, 10], sym=['B', 'A'])} --by-values --upsert-by id")
     desk.run("compact @ --sort-by sym")
     desk.write("again/d1/a.parquet", id=[10, 11, 12], sym=list("ABB"))
-    desk.publish("./again --replace d1/ --remove fix.parquet --split-compacted")
+    desk.publish("./again --replace d1/ --remove fix.parquet")
     assert desk.rows("SELECT last(id) FROM @ WHERE sym = 'B'") == [(21,)]
 
 
@@ -100,7 +100,7 @@ def test_the_first_file_of_a_corrected_and_merged_day_stays_first(desk):
         write(f"lake/d{day}/a.parquet", [10 * day, 10 * day + 1, 10 * day + 2], 0)
     desk.publish("./lake")
     write("fixes/d4/a.parquet", [32, 40, 41], 1)
-    desk.publish("./fixes --upsert-by id")
+    desk.publish("./fixes --by-values --upsert-by id")
     desk.run("compact @")
     write("again/d3/r0.parquet", [30], 2)
     write("again/d3/r1.parquet", [31, 32], 2)
@@ -118,7 +118,7 @@ def test_the_files_of_the_last_days_keep_their_order_after_a_correction_and_merg
         write(f"lake/d{day}/p0.parquet", ids)
     desk.publish("./lake")
     desk.run("compact @ --where id>=30")
-    desk.publish(f"{write('fix.parquet', [45, 43], 1)} --upsert-by id")
+    desk.publish(f"{write('fix.parquet', [45, 43], 1)} --by-values --upsert-by id")
     desk.run("compact @")
     for part, ids in enumerate([[30], [33, 37], [43], [44], [45]]):
         write(f"again/n{part}.parquet", ids, 2)

@@ -12,7 +12,7 @@ def write(desk, *numbers):
         desk.write(f"lake/t-{x}.parquet", x=[x])
 
 
-@pytest.mark.parametrize("job", ["publish @", "publish @ --upsert-by x", "sync @"])
+@pytest.mark.parametrize("job", ["publish @", "publish @ --by-values --upsert-by x", "sync @"])
 @pytest.mark.parametrize(("way", "order"), [(0, ["9.3", "9.27"]), (1, ["9.27", "9.3"])])
 def test_two_readings_are_offered(desk, job, way, order):
     write(desk, "8.1")

@@ -54,7 +54,7 @@ def test_a_late_correction_takes_a_file_out_of_a_merged_one(cluster, tmp_path):
     assert merged in refusal(cluster, "publish", "t", file(1, 10), "--remove=day=1/1.parquet")
 
     def split(*arguments):
-        return cluster.run("publish", "t", "--split-compacted", *arguments)
+        return cluster.run("publish", "t", *arguments)
 
     split("--remove=day=1/2.parquet", "--remove=day=1/4.parquet", "--dry-run")
     assert names(cluster, "t") == [merged]
@@ -80,6 +80,6 @@ def test_removing_a_folder_follows_its_files_into_merged_ones(shared_cluster, tm
     shared_cluster.publish("folders", "--remove=c/")
     shared_cluster.run("compact", "folders")
     assert "[file_compacted]" in refusal(shared_cluster, "publish", "folders", "--remove=a/")
-    shared_cluster.publish("folders", "--remove=a/", "--split-compacted")
+    shared_cluster.publish("folders", "--remove=a/")
     assert values(shared_cluster, "folders") == [2, 3]
     assert "[no_such_file]" in refusal(shared_cluster, "publish", "folders", "--remove=c/")

@@ -126,7 +126,7 @@ def test_a_compaction_never_undoes_a_correction_or_an_append(cluster, tmp_path):
             if not process.held:
                 break
             cluster.publish(table, appended)
-            cluster.publish(table, fixed, "--remove=1.parquet", "--split-compacted")
+            cluster.publish(table, fixed, "--remove=1.parquet")
         assert process.returncode == 0, process.errors
         assert values(cluster, table) == [2, 3, 4, 5, 10]
         overtaken += "left out 1 merge" in process.errors

@@ -128,7 +128,7 @@ def test_a_merged_file_that_replaces_itself_is_no_retry(cluster, table, file, lo
     cluster.publish(table, loss)
     job = ("publish", table, a, "--remove=a.parquet", "--add-column=y")
     assert "file_compacted" in refusal(cluster, *job)
-    cluster.run(*job, "--split-compacted")
+    cluster.run(*job)
     assert cluster.host.rows(f"SELECT y FROM {table} WHERE x < 3") == [[1], [2]]
 
 

@@ -169,7 +169,7 @@ def test_a_compaction_does_not_put_a_corrections_retry_in_doubt(shared_cluster, 
         "merged_retry", *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3))
     )
     right = write(tmp_path / "right/1.parquet", x=[10])
-    correction = ["publish", "merged_retry", right, "--remove=1.parquet", "--split-compacted"]
+    correction = ["publish", "merged_retry", right, "--remove=1.parquet"]
     lose_token(shared_cluster, *correction)
     shared_cluster.publish("merged_retry", "--remove=3.parquet")
     shared_cluster.run("compact", "merged_retry")

@@ -137,7 +137,7 @@ def test_a_removed_file_can_come_back_and_a_file_can_be_renamed(cluster, table, 
     cluster.publish(table, copy, "--remove", "a.parquet")
     assert names(cluster, table) == ["b.parquet", "other.parquet"]
     cluster.run("compact", table)
-    cluster.publish(table, "--remove", "b.parquet", "--split-compacted")
+    cluster.publish(table, "--remove", "b.parquet")
     cluster.publish(table, file)
     assert values(cluster, table) == [1, 2]
 
@@ -300,7 +300,7 @@ def test_a_merged_file_that_lost_rows_is_replaced_with_itself(cluster, table, tm
     cluster.publish(table, *hours)
     cluster.run("compact", table)
     cluster.publish(table, "--delete-where", "x = 11")
-    cluster.publish(table, hours[0], "--remove=1.parquet", "--split-compacted")
+    cluster.publish(table, hours[0], "--remove=1.parquet")
     assert values(cluster, table) == [1, 2, 11, 12]
 
 
@@ -310,7 +310,7 @@ def test_an_hour_returns_once_all_outputs_of_its_rewrite_are_removed(cluster, ta
     cluster.publish(table, *hours)
     if how == "merged":
         cluster.run("compact", table)
-    by_name = [*(f"--remove={hour.name}" for hour in hours), "--split-compacted"]
+    by_name = [*(f"--remove={hour.name}" for hour in hours)]
     flags = ["--replace-all"] if how == "all" else by_name
     resort_into(cluster, table, tmp_path, {"p": [1, 2], "q": [11, 12]}, *flags)
     cluster.publish(table, "--remove=p.parquet")

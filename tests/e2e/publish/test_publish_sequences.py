@@ -113,7 +113,7 @@ class Walk:
 
     def remove(self):
         gone = self.some(self.files)[:2]
-        self.change(*(f"--remove={name}" for name in gone), "--split-compacted")
+        self.change(*(f"--remove={name}" for name in gone))
         self.lose_rows_of(self.files[name] for name in gone)
         self.files = {name: file for name, file in self.files.items() if name not in gone}
 
@@ -129,7 +129,7 @@ class Walk:
             flags = ["--replace-all"]
         else:
             gone = names(self.cluster, self.table) if how == "files" else inputs
-            flags = [*(f"--remove={name}" for name in gone), "--split-compacted"]
+            flags = [*(f"--remove={name}" for name in gone)]
         taken = [self.files.pop(name) for name in inputs]
         self.inputs |= {(name, file.rows) for name, file in zip(inputs, taken, strict=True)}
         hours = frozenset().union(*(file.hours for file in taken))

@@ -36,7 +36,7 @@ def test_a_walk_skips_them_and_a_name_takes_them(cluster, table, lake, compacted
     publish(lake)
     if compacted:
         cluster.run("compact", table)
-    cluster.publish(table, "--remove=2.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=2.parquet")
     write(lake / "4.parquet", x=[4])
     rehearsal = cluster.run("publish", table, lake, "--dry-run")
     assert "of which 1 would be added" in rehearsal.stdout
@@ -174,7 +174,7 @@ def test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour(cluster, table
     cluster.publish(table, day(tmp_path, 2, 20, "fixed"), "--remove=2.parquet", "--based-on", basis)
     basis = cluster.run("compact", table, "--sort-by=x").stdout.strip()
     write(tmp_path / "1.parquet", ts=[datetime(2027, 1, 1)] * 2, x=[10, 11])
-    cluster.publish(table, tmp_path, "--remove=1.parquet", "--split-compacted", "--based-on", basis)
+    cluster.publish(table, tmp_path, "--remove=1.parquet", "--based-on", basis)
     assert values(cluster, table) == [3, 10, 11, 20]
 
 
@@ -182,7 +182,7 @@ def test_a_guarded_correction_in_a_sorted_day_minds_no_other_hour(cluster, table
 def test_a_tables_export_in_its_place_keeps_the_same_files_out(cluster, table, lake, version):
     cluster.publish(table, lake)
     cluster.run("compact", table)
-    cluster.publish(table, "--remove=1.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=1.parquet")
     cluster.publish(table, "--delete-where=x = 2")
     cluster.publish(table, write(lake / "4.parquet", x=[4]))
     cluster.run("export", table, lake.parent / "out", "--at", version)

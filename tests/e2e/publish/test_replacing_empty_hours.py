@@ -46,6 +46,6 @@ def test_a_day_whose_empty_hour_was_merged_with_another_day_is_replaced(
     assert cluster.publish(*job) == cluster.publish(*job)
     assert values(cluster, "t") == [1] * (day - 1) + [day, day, 3, 4]
     corrected = write(tmp_path / "c.parquet", x=[30])
-    cluster.publish("t", corrected, "--remove=c.parquet", "--split-compacted")
+    cluster.publish("t", corrected, "--remove=c.parquet")
     assert [x for (x,) in cluster.host.rows("SELECT x FROM t") if x > 2] == [30, 4]
     assert values(cluster, "t") == [1] * (day - 1) + [day, day, 4, 30]

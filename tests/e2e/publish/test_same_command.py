@@ -18,13 +18,13 @@ def interrupt(desk, command):
 
 def test_a_retry_outlasts_its_folders_column(desk):
     desk.write("fix/day=1/f.parquet", id=[1], px=[2])
-    interrupt(desk, command := "publish @ ./fix/day=1/f.parquet --upsert-by id")
+    interrupt(desk, command := "publish @ ./fix/day=1/f.parquet --by-values --upsert-by id")
     desk.publish("--drop-column day")
-    desk.publish(f"{desk.write('later.parquet', id=[1], px=[3])} --upsert-by id")
+    desk.publish(f"{desk.write('later.parquet', id=[1], px=[3])} --by-values --upsert-by id")
     desk.refused(command, "retry_undone")
 
 
-@pytest.mark.parametrize("later", ["./fix.parquet --upsert-by id", "--drop-column day"])
+@pytest.mark.parametrize("later", ["./fix.parquet --by-values --upsert-by id", "--drop-column day"])
 def test_an_id_gives_its_outcome_whatever_has_happened(desk, later):
     desk.write("lake/day=2/b.parquet", id=[3, 4], px=[1, 1])
     desk.write("fix.parquet", id=[3], px=[9], day=[2])

@@ -98,7 +98,7 @@ def test_one_symbol_fetches_little_and_compaction_nothing_more(cluster, table, t
     cluster.run("compact", table)
     assert len(names(cluster, table)) == 1
     assert cluster.host.rows(query) == answer and cluster.host.chunk_bytes_fetched() == fetched
-    cluster.publish(table, "--remove=0.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=0.parquet")
     assert_rows(cluster, table, hours[1])
 
 
@@ -255,17 +255,17 @@ def test_hours_can_be_corrected_after_a_nightly_resort(cluster, table, tmp_path)
 
     hours[1] = ticks(1, seed=1)
     save(files[1], hours[1])
-    cluster.publish(table, files[1], *base, "--remove=day=1/1.parquet", "--split-compacted")
+    cluster.publish(table, files[1], *base, "--remove=day=1/1.parquet")
     assert_rows(cluster, table, *hours)
     cluster.run("compact", table, "--sort-by=px")
     cluster.publish(
-        table, "--remove=day=1/2.parquet", "--remove=day=1/3.parquet", "--split-compacted"
+        table, "--remove=day=1/2.parquet", "--remove=day=1/3.parquet"
     )
     assert_rows(cluster, table, hours[0], hours[1], hours[4])
     cluster.run("check", table)
     cluster.run("export", table, tmp_path / "out")
     assert pq.read_table(tmp_path / "out").column_names == hours[0].column_names
-    cluster.publish(table, "--remove=day=1/", "--split-compacted")
+    cluster.publish(table, "--remove=day=1/")
     assert names(cluster, table) == []
 
 
@@ -307,7 +307,7 @@ def test_an_hour_is_corrected_by_its_condition(cluster, table, tmp_path, compact
     assert_rows(cluster, table, *hours)
     assert "published already" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
     cluster.run("compact", table)
-    cluster.publish(table, "--remove=0.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=0.parquet")
     assert_rows(cluster, table, *hours[1:])
 
 
@@ -383,7 +383,7 @@ def test_resorts_beside_appends_corrections_and_deletions(cluster, table, tmp_pa
                 hours[hour] = ticks(hour, 3000)
                 publish(hour)
                 hours[hour - 1] = ticks(hour - 1, 3000, seed=1)
-                publish(hour - 1, f"--remove={hour - 1}.parquet", "--split-compacted")
+                publish(hour - 1, f"--remove={hour - 1}.parquet")
                 cluster.publish(table, f"--delete-where=n < {hour * 100}")
                 hours[0] = ticks(0, 3000).slice(hour * 100)
                 assert_rows(cluster, table, *hours.values())

@@ -80,7 +80,7 @@ class Life:
     def correct(self):
         name = self.random.choice(self.now.rows)["file"]
         self.now.rows = [row for row in self.now.rows if row["file"] != name]
-        self.run("publish", self.new_file(name), f"--remove={name}", "--split-compacted")
+        self.run("publish", self.new_file(name), f"--remove={name}")
 
     def order(self):
         return self.random.choice(["{}", "{} DESC,id", "id % 3,{}"]).format(self.column())

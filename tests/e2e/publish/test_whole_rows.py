@@ -17,25 +17,25 @@ from support.desk import desk as desk
 def test_an_upsert_makes_no_value_null_unasked(desk, given, flags):
     desk.publish(desk.write("a.parquet", id=[1], q=[{"bid": 1, "ask": 2}], px=[1]))
     desk.write("f.parquet", id=[1], **given)
-    desk.refused(command := f"publish @ ./f.parquet --upsert-by id {flags}", "columns_changed")
+    desk.refused(command := f"publish @ ./f.parquet --by-values --upsert-by id {flags}", "columns_changed")
     desk.run(f"{command} --allow-column-changes")
     assert desk.column("q.bid") == [9]
 
 
 def test_a_named_upsert_brings_a_column_that_is_started_again(desk):
     desk.publish(f"{desk.write('a.parquet', id=[1], w=[0])} --drop-column w")
-    desk.publish(f"{desk.write('f.parquet', id=[1], w=[7])} --upsert-by id")
-    desk.publish("./f.parquet --upsert-by id --add-column w")
+    desk.publish(f"{desk.write('f.parquet', id=[1], w=[7])} --by-values --upsert-by id")
+    desk.publish("./f.parquet --by-values --upsert-by id --add-column w")
     assert desk.rows() == [(1, 7)]
 
 
 def test_check_finds_a_key_whose_old_row_has_come_back(desk):
     desk.publish(desk.write("a.parquet", id=[1, 2], px=[1, 2]))
-    desk.publish(f"{desk.write('f.parquet', id=[1], px=[9])} --upsert-by id")
+    desk.publish(f"{desk.write('f.parquet', id=[1], px=[9])} --by-values --upsert-by id")
     desk.publish("./a.parquet --replace a.parquet --allow-duplicates")
     found = desk.run("check @", check=False)
     assert found.returncode == 1 and "several rows with id = 1" in found.stdout
-    desk.publish("./f.parquet --upsert-by id --allow-duplicates")
+    desk.publish("./f.parquet --by-values --upsert-by id --allow-duplicates")
     desk.run("check @")
     assert desk.rows() == [(1, 9), (2, 2)]
 

@@ -88,7 +88,7 @@ def test_filters_outlast_changes_to_the_table(shared_cluster, orders):
         ("publish", "changed", lake, "--replace-all"),
         ("publish", "changed", "--delete-where=n < 15000 OR n = 250001"),
         ("compact", "changed"),
-        ("publish", "changed", "--remove=1.parquet", "--split-compacted"),
+        ("publish", "changed", "--remove=1.parquet"),
         ("compact", "changed", "--sort-by=venue", "--row-group-rows=10000"),
     ):
         cluster.run(*command)

@@ -88,7 +88,7 @@ def test_deletions_cost_their_row_groups(table):
 
 def test_an_upsert_is_a_delete_and_then_an_insert(table):
     since = table.append()
-    table.append("--upsert-by=id", rows={"id": [1, 2, 500], "x": [7, 99, 0]})
+    table.append("--by-values", "--upsert-by=id", rows={"id": [1, 2, 500], "x": [7, 99, 0]})
     first, *others = table.changes(since)
     assert first == [2, 1, "delete"] and sorted(others) == [[2, 99, "insert"], [500, 0, "insert"]]
 
@@ -210,7 +210,7 @@ def test_any_two_versions_of_a_random_history(table, seed):
 
     def upsert():
         rows = {name: values[-2:] for name, values in random_rows(draw, table.files).items()}
-        return table.append("--upsert-by=id", "--allow-duplicates", rows=rows)
+        return table.append("--by-values", "--upsert-by=id", "--allow-duplicates", rows=rows)
 
     def roll_back():
         rollbacks.append(table.run("rollback", draw.randint(1, last)))

@@ -29,7 +29,7 @@ class History:
             self.next_value += 2
             files[name] = (self.next_value, self.next_value + 1)
             write(self.folder / name, x=files[name])
-        flags = [f"--remove={name}" for name in remove] + ["--split-compacted"] * bool(remove)
+        flags = [f"--remove={name}" for name in remove]
         self.note(self.cluster.publish(self.table, *(self.folder / n for n in add), *flags), files)
 
     def compact(self, *flags):

@@ -114,7 +114,7 @@ class Table:
             rows = hour_of_ticks(hour, **options)
         path = save(self.folder / f"venue={new['venue']}/{hour}.parquet", rows)
         flags = [f"--remove=venue={old['venue']}/{hour}.parquet"] if old else []
-        self.publish(path, f"--base={self.folder}", "--split-compacted", *flags)
+        self.publish(path, f"--base={self.folder}", *flags)
 
     def publish(self, *arguments):
         self.cluster.publish("ticks", *arguments)
@@ -143,7 +143,7 @@ class Table:
     def remove(self):
         hour = self.any_hour()
         name = f"venue={self.files.pop(hour)['venue']}/{hour}.parquet"
-        self.publish(f"--remove={name}", "--split-compacted")
+        self.publish(f"--remove={name}")
 
     def start_a_column_afresh(self):
         self.publish("--drop-column=seen")

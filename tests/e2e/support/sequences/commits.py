@@ -23,7 +23,7 @@ class Change:
     def flags(self, world):
         part = Part(self.hour, self.revision, 0)
         path = world.file(f"files/{self.hour}.{self.revision}/{part.name}", part.rows)
-        removal = [f"--remove={part.name}", "--split-compacted"]
+        removal = [f"--remove={part.name}"]
         return {
             "add": [path],
             "walk": [path.parent],
@@ -152,7 +152,7 @@ def rewrite(world, table, back, hour):
     same = old and old.rows == read.rows
     # No two outputs have the same bytes.
     path = world.file(f"out/{read.name}", sorted(read.rows), metadata={"step": str(world.now)})
-    flags = (path, f"--remove={read.name}", "--split-compacted", f"--based-on={base.token}")
+    flags = (path, f"--remove={read.name}", f"--based-on={base.token}")
     expectation = {"works": base is head or None}
     if not same:
         expectation = {"works": False, "rule": "a rewrite never undoes a correction"}

@@ -99,7 +99,7 @@ class LakeJob:
         return self.serial
 
     def removal(self, number, flag="remove"):
-        return f"--{flag}={self.state.days[number].name}", "--split-compacted"
+        return (f"--{flag}={self.state.days[number].name}",)
 
     def grow(self):
         self.new_day()
