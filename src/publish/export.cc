@@ -161,7 +161,8 @@ class Exporter {
         folder_(target.folder),
         rewrite_(rewrite),
         workspace_(workspace),
-        keep_folders_(!target.values_in_files && FoldersSuffice(root, files)),
+        keep_folders_(!target.values_in_files && FoldersSuffice(root, files) &&
+                      !ReadersMistakeFolders(root, files)),
         metadata_(workspace),
         live_(table, files, folder_, workspace) {}
 
@@ -170,8 +171,6 @@ class Exporter {
     LACUNA_TRY(live_.Prepare(root_, keep_folders_, rewrite_));
     files_ = live_.files();
     const std::vector<std::string> paths = ExportPaths(files_, keep_folders_);
-    if (const auto note = keep_folders_ ? NoteOnFolders(root_, files_, paths) : std::nullopt)
-      workspace_.note(*note);
     LACUNA_ASSIGN(const std::vector<bool> copied, ChooseCopies());
     uint64_t total_bytes = 0;
     for (const FileEntry& file : files_) total_bytes += file.size;

@@ -27,6 +27,7 @@ struct Trail {
   std::vector<Step> steps;           // newest first
   bool has_all_steps = true;
   bool lost_rows = false;
+  std::optional<Digest> moves;  // of the version that it has reached
 
   bool goes_on() const { return reached && reached->absorbed; }
 };
@@ -64,6 +65,7 @@ Status Follow(std::span<Trail> trails, Root version, PageSource& pages,
       const std::optional<NamedFile>& before = found[i];
       if (!after || !before || before->id != after->id) continue;
       open[i]->reached = before;
+      open[i]->moves = version.tree.moves;
       LACUNA_TRY(AddStep(*open[i], after->entry, before->entry, child, version, pages));
     }
   }
@@ -118,10 +120,11 @@ Result<std::map<size_t, FileEntry>> Unearth(const std::vector<Buried>& buried, c
   };
   std::map<std::string, Holder> holders;
   std::map<size_t, FileEntry> files;
-  for (const auto& [file, reached, steps, has_all_steps, lost_rows] : trails) {
+  for (const auto& [file, reached, steps, has_all_steps, lost_rows, moves] : trails) {
     const FileEntry* alone = reached && !reached->absorbed ? &reached->entry : nullptr;
     // Only a version's own files tell where its corrected rows stand.
-    if (alone != nullptr && !lost_rows && !version.tree.moves) {
+    const bool was_corrected = moves && moves != earlier.tree.moves;
+    if (alone != nullptr && !lost_rows && !was_corrected && !version.tree.moves) {
       files[file->place] = *alone;
       continue;
     }
@@ -138,7 +141,7 @@ Result<std::map<size_t, FileEntry>> Unearth(const std::vector<Buried>& buried, c
       rows = RowsByParts(*file, *holder.footer);
     }
     if (!rows) {
-      if (alone == nullptr || lost_rows) return RowsMixed(earlier, *file);
+      if (alone == nullptr || lost_rows || was_corrected) return RowsMixed(earlier, *file);
       files[file->place] = *alone;
       continue;
     }

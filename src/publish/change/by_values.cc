@@ -12,7 +12,8 @@ namespace lacuna::publish {
 namespace {
 
 // Under which the table has these bytes, with these values from their folders.
-Result<std::optional<std::string>> FindName(Table& table, const format::Root& draft, const StagedFile& file) {
+Result<std::optional<std::string>> FindName(Table& table, const format::Root& draft,
+                                            const StagedFile& file) {
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
   const Digest& id = file.published_id();
   LACUNA_TRY(contents.Load({&id, 1}));
@@ -34,8 +35,9 @@ Result<bool> IsInForce(Table& table, const format::Root& draft, const Change& up
     LACUNA_ASSIGN(const std::optional<std::string> name, FindName(table, draft, file));
     if (!name) return false;
     LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&*name, 1}));
-    LACUNA_ASSIGN(const std::optional<uint64_t> left,
-                  CountRowsOf(table, *name, found.front().value_or(format::NamedFile()), workspace));
+    LACUNA_ASSIGN(
+        const std::optional<uint64_t> left,
+        CountRowsOf(table, *name, found.front().value_or(format::NamedFile()), workspace));
     if (left != file.entry.live_rows()) return false;
     rows += file.entry.live_rows();
   }

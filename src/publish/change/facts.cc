@@ -189,7 +189,7 @@ class Gatherer {
     } else if (std::ranges::any_of(undone, is_own)) {
       file.bytes = Bytes::kRolledBack;
     } else if ((last && last->id == id && std::ranges::count(names, last->name) > 0) ||
- std::ranges::any_of(names, is_respelt)) {
+               std::ranges::any_of(names, is_respelt)) {
       file.bytes = Bytes::kRenamed;
     } else {
       file.bytes = Bytes::kCopy;

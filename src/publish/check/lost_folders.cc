@@ -23,7 +23,7 @@ constexpr auto kTimeFolders =
 struct Unused {
   std::set<uint64_t> values;
   std::string first_file;
-  
+
   bool accepted = false;
 };
 
@@ -100,7 +100,6 @@ Status FindLostFolders(Table& table, const format::Root& root,
         folders.values.insert(folder.value);
         if (folders.first_file.empty()) {
           folders.first_file = name;
-          
         }
         folders.accepted = folders.accepted || WasAccepted(root, named.entry.written_at);
       } else if (column->second != nullptr &&

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "format/live.h"
+#include "publish/command/new_zones.h"
 
 namespace lacuna::publish {
 namespace {
@@ -212,7 +213,8 @@ Digest SettingsOf(const format::Root& root) {
 }
 
 std::string AsAppend(const Change& change, const format::Root& head) {
-  return OnlyAddsFiles(change) ? IfItRides("", change, head) : "";
+  if (!OnlyAddsFiles(change) || BringsZone(head, change.files)) return "";
+  return IfItRides("", change, head);
 }
 
 std::string AsSharedAppend(const ChannelStep& step, const format::Root& head) {

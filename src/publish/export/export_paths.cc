@@ -169,19 +169,12 @@ bool FoldersSuffice(const format::Root& root, std::span<const FileEntry> files) 
   return true;
 }
 
-std::optional<std::string> NoteOnFolders(const format::Root& root, std::span<const FileEntry> files,
-                                         std::span<const std::string> paths) {
-  std::string effects;
-  for (const format::PartitionValue& value : files.front().partition) {
-    if (format::FindColumn(root.columns, value.column)->type != "DATE") continue;
-    effects = std::format("pyarrow and pandas read the folders of '{}' as text", value.column);
-  }
-  if (const auto late = std::ranges::is_sorted_until(paths); late != paths.end()) {
-    effects += std::format("{}readers that go by name take {} before {}",
-                           effects.empty() ? "" : ", and ", *late, *(late - 1));
-  }
-  if (effects.empty()) return std::nullopt;
-  return effects + "; with --values-in-files they get the version's types and order";
+bool ReadersMistakeFolders(const format::Root& root, std::span<const FileEntry> files) {
+  const auto is_date = [&](const format::PartitionValue& value) {
+    return format::FindColumn(root.columns, value.column)->type == "DATE";
+  };
+  return std::ranges::any_of(files.front().partition, is_date) ||
+         !std::ranges::is_sorted(ExportPaths(files, true));
 }
 
 std::string WithoutValueFolders(std::string name) {

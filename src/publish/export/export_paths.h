@@ -21,11 +21,9 @@ bool FoldersSuffice(const format::Root& root, std::span<const format::FileEntry>
 // order, except that `column=value` folders stay as they are.
 std::vector<std::string> ExportPaths(std::span<const format::FileEntry> files, bool keep_folders);
 
-// What other readers would get otherwise than the version has it, from folders that suffice and
-// are kept.
-std::optional<std::string> NoteOnFolders(const format::Root& root,
-                                         std::span<const format::FileEntry> files,
-                                         std::span<const std::string> paths);
+// For folders that suffice: whether other readers would still get another type or order than the
+// version has. pyarrow reads a folder's date as text, and all take hour=10 before hour=9.
+bool ReadersMistakeFolders(const format::Root& root, std::span<const format::FileEntry> files);
 
 // A file's name once the values of its folders have gone into it.
 std::string WithoutValueFolders(std::string name);

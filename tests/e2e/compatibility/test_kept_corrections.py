@@ -5,7 +5,8 @@ import json
 import pyarrow.parquet as pq
 import pytest
 
-from support.kept.corrections import QUERY
+from support.desk import Desk
+from support.kept.corrections import QUERY, trades
 from support.kept.faults import cluster_of, unpack
 
 
@@ -27,3 +28,41 @@ def test_every_version_has_its_rows_in_their_order(kept, tmp_path):
         assert [[row["id"], row["price"]] for file in exported for row in file] == [
             row[:2] for row in rows
         ]
+
+
+def desk_of(cluster, folder, table):
+    desk = Desk(cluster, folder / "lake")
+    desk.table = table
+    return desk
+
+
+@pytest.mark.parametrize("table", ["plain", "marked"])
+def test_a_table_whose_rows_kept_their_names_goes_on_by_names(kept, tmp_path, table):
+    desk = desk_of(kept, tmp_path, table)
+    later = [id for id in desk.column("id") if id >= 20]
+    desk.publish(f"{trades(tmp_path / '1.parquet', [15], 9)} --replace 1.parquet")
+    desk.publish("./days")
+    assert desk.column("id") == [15, *later]
+
+
+@pytest.mark.parametrize(
+    "table", ["upserted", "merged", "reloaded", "copy", "renamed", "rewritten"]
+)
+def test_no_name_is_trusted_that_rows_have_left(kept, tmp_path, table):
+    desk = desk_of(kept, tmp_path, table)
+    before = desk.column("id")
+    restated = trades(tmp_path / "2.parquet", [20, 25], 9)
+    (*_, advice) = desk.refused(f"publish @ {restated} --replace 2.parquet", "outside_scope")
+    desk.follow(advice.replace("CONDITION", "id//10=2") + " --append")
+    assert desk.column("id") == [id for id in before if id // 10 != 2] + [20, 25]
+
+
+@pytest.mark.parametrize("table", ["upserted", "merged"])
+def test_an_upserted_table_takes_more_corrections_and_no_old_one(kept, tmp_path, table):
+    desk = desk_of(kept, tmp_path, table)
+    before = desk.rows("SELECT id, price FROM @")
+    desk.refused("publish @ ./first.parquet --upsert-by id", "rows_in_doubt")
+    desk.publish(f"{trades(tmp_path / 'new.parquet', [11, 22], 9)} --upsert-by id")
+    desk.publish("./days")
+    after = [(id, 9 if id in (11, 22) else price) for id, price in before]
+    assert desk.rows("SELECT id, price FROM @") == after

@@ -129,7 +129,7 @@ def assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
     assert cluster.publish("ticks", *second, "--id=second") == seen["log"][-2]["token"]
     assert heads(cluster)["ticks"] == seen["log"][0]["token"]
     cluster.publish("ticks", "--staged", store / "staged")
-    cluster.publish("ticks", "--remove=day=1/1.parquet")
+    cluster.publish("ticks", "--remove=day=1/1.parquet", "--split-compacted")
     cluster.run("compact", "ticks")
     assert cluster.host.rows(QUERY) == answer([0, 2, 4, STAGED])
 

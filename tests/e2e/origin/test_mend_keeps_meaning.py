@@ -52,7 +52,9 @@ def test_giving_up_a_corrected_file_takes_the_flag_of_any_removal(cluster, tmp_p
     for x in range(40):
         write(tmp_path / f"lake/{x:02}.parquet", id=[2 * x, 2 * x + 1], v=[0, 0])
     cluster.publish("t", tmp_path / "lake")
-    cluster.publish("t", write(tmp_path / "fix.parquet", id=[2], v=[1]), "--by-values", "--upsert-by=id")
+    cluster.publish(
+        "t", write(tmp_path / "fix.parquet", id=[2], v=[1]), "--by-values", "--upsert-by=id"
+    )
     cluster.origin.stop()
     for path in blob_paths(cluster.origin, "*.page"):
         if (page := path.read_bytes())[5:7] == OF_FILES and b"01.parquet" in page:
@@ -61,7 +63,7 @@ def test_giving_up_a_corrected_file_takes_the_flag_of_any_removal(cluster, tmp_p
     (tmp_path / "lost").write_text(cluster.run("lost", "t").stdout)
     removal = ("--remove-list", tmp_path / "lost")
     assert "corrected by 'fix.parquet'" in attempt(cluster, *removal).stderr
-    cluster.publish("t", *removal, "--leave-moved-rows")
+    cluster.publish("t", *removal, "--allow-duplicates")
     assert cluster.host.rows("FROM t WHERE id = 2") == [[2, 1]]
 
 
@@ -118,10 +120,16 @@ def test_a_reload_does_not_give_up_a_root_whose_origins_are_only_down(make_clust
 def test_a_correction_whose_damage_nobody_has_read_is_not_applied_anew(cluster, tmp_path):
     cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2], v=[0, 0]))
     before = set(blob_paths(cluster.origin, "*.file"))
-    monday = (write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]), "--by-values", "--upsert-by=id")
+    monday = (
+        write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]),
+        "--by-values",
+        "--upsert-by=id",
+    )
     cluster.publish("t", *monday)
     [stored] = set(blob_paths(cluster.origin, "*.file")) - before
-    cluster.publish("t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--by-values", "--upsert-by=id")
+    cluster.publish(
+        "t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--by-values", "--upsert-by=id"
+    )
     cluster.origin.stop()
     rotten = bytearray(stored.read_bytes())
     rotten[30] ^= 1

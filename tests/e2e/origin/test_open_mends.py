@@ -34,10 +34,16 @@ def test_the_log_lists_the_versions_around_a_lost_root(cluster, append, tmp_path
 def test_a_mend_that_is_begun_again_undoes_no_later_correction(cluster, tmp_path):
     cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2], v=[0, 0]))
     before = set(blob_paths(cluster.origin, "*.file"))
-    monday = (write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]), "--by-values", "--upsert-by=id")
+    monday = (
+        write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]),
+        "--by-values",
+        "--upsert-by=id",
+    )
     cluster.publish("t", *monday)
     [stored] = set(blob_paths(cluster.origin, "*.file")) - before
-    cluster.publish("t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--by-values", "--upsert-by=id")
+    cluster.publish(
+        "t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--by-values", "--upsert-by=id"
+    )
     stored.unlink()
     cluster.origin.restart()
     for _ in range(2):

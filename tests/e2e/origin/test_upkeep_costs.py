@@ -134,7 +134,7 @@ def test_space_is_freed_and_copies_are_repaired_while_appends_never_pause(make_c
     values, appended, ended = itertools.count(1), [], threading.Event()
     cluster.publish("t", write(tmp_path / "old.parquet", x=[-1]))
     (old,) = holders(cluster.origins, "*.file")
-    cluster.publish("t", write(tmp_path / "0.parquet", x=[0]), "--remove=old.parquet")
+    cluster.publish("t", write(tmp_path / "0.parquet", x=[0]), "--remove=old.parquet", "--append")
 
     def feed():
         with Appender(cluster, "t") as appender:

@@ -17,7 +17,7 @@ def loaded(desk):
 
 ALL = "./fix.parquet --replace-all"
 UPSERT = "./fix.parquet --by-values --upsert-by id --allow-duplicates"
-SPAN = "./fix.parquet --delete-where id=1"
+SPAN = "./fix.parquet --by-values --replace-where id=1 --append"
 DELETION = "--delete-where id=1"
 ROWS = {ALL, UPSERT, SPAN, DELETION}
 # What happens meanwhile, and the changes that it stops.

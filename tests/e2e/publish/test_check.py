@@ -50,10 +50,10 @@ def test_a_misread_file_is_published_again(cluster, kept):
     assert "as an earlier release read it" in cluster.run("publish", "lags", original).stderr
     rows = cluster.host.rows("FROM lags")
     copy = shutil.copy(original, kept / "second-name.parquet")
-    assert "has the same bytes as" in cluster.run("publish", "lags", copy).stderr
+    assert "has the same bytes as" in cluster.run("publish", "lags", copy, check=False).stderr
     cluster.publish("lags", write(kept / "other.parquet", other=[1]), "--allow-column-changes")
     cluster.publish("lags", "--remove=other.parquet", "--drop-column=other")
-    assert "has the same bytes as" in cluster.run("publish", "lags", copy).stderr
+    assert "has the same bytes as" in cluster.run("publish", "lags", copy, check=False).stderr
     assert cluster.host.rows("FROM lags") == rows
     assert findings(cluster, "lags") == [finding]
     cluster.publish("lags", original, "--remove", name)

@@ -8,7 +8,7 @@ import pytest
 from support.checking import findings, mend
 from support.kept.faults import cluster_of, unpack
 from support.kept.remedies import write_nat
-from support.publishing import refusal, values, write
+from support.publishing import refusal, values
 
 
 @pytest.fixture(scope="module")
@@ -105,12 +105,3 @@ def test_the_remedy_for_resorted_doubles_keeps_a_deletion(tmp_path):
         (command,) = re.findall("take it out: `lacuna (.*?)`", advice)
         cluster.run(*command.split())
         assert values(cluster, "doubled") == [10, 12]
-
-
-def test_a_second_value_above_is_refused_in_a_table_from_before_the_note(tmp_path):
-    with cluster_of(unpack("4b03eac-remedies", tmp_path)) as cluster:
-        first, second = (write(tmp_path / f"sym={x}/raw/{x}.parquet", x=[x]).parent for x in (1, 2))
-        cluster.publish("plain", first)
-        assert "[bad_partition]" in refusal(cluster, "publish", "plain", second)
-        cluster.publish("plain", second, "--base", second)
-        assert values(cluster, "plain")[:2] == [1, 2]

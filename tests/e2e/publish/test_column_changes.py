@@ -106,7 +106,7 @@ def test_a_field_or_a_folder_that_is_renamed(cluster, table, tmp_path):
 
 @pytest.mark.parametrize("given", ["date=2026-03-05/sym=A/09.parquet", "date=2026-03-05"])
 def test_a_first_file_keeps_the_folders_just_above_it(cluster, table, tmp_path, given):
-    lake = tmp_path / "env=prod/lake"
+    lake = tmp_path / "lake"
     write(lake / "date=2026-03-05/sym=A/09.parquet", x=[1])
     cluster.publish(table, lake / given)
     cluster.publish(table, write(lake / "date=2026-03-06/sym=B/10.parquet", x=[2]))
@@ -116,7 +116,7 @@ def test_a_first_file_keeps_the_folders_just_above_it(cluster, table, tmp_path, 
 
 
 def test_a_first_file_keeps_a_date_from_further_up(cluster, table, tmp_path):
-    cluster.publish(table, write(tmp_path / "env=prod/date=2026-03-05/raw/09.parquet", x=[1]))
+    cluster.publish(table, write(tmp_path / "date=2026-03-05/raw/09.parquet", x=[1]))
     assert cluster.host.rows(f"FROM {table}") == [[1, "2026-03-05"]]
 
 

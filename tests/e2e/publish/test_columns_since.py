@@ -13,7 +13,7 @@ def rewrite(cluster, tmp_path, whole):
     basis = cluster.host.query("FROM t")["versions"]["t"]
     rows = cluster.host.arrow("FROM t ORDER BY x DESC")
     pq.write_table(rows, tmp_path / "sorted.parquet")
-    removals = ["--replace-all"] if whole else [f"--remove={name}" for name in names(cluster, "t")]
+    removals = ["--replace-all"] if whole else ["--replace", *names(cluster, "t"), "--keep-name"]
     return ("publish", "t", tmp_path / "sorted.parquet", *removals, "--based-on", basis)
 
 

@@ -3,6 +3,7 @@
 import random
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 
@@ -79,21 +80,21 @@ def test_a_late_file_goes_between_the_corrections_of_its_neighbours_ends(desk, u
 def test_the_rows_of_a_file_that_was_wholly_corrected_stay_between_its_neighbours(desk, upkeep):
     hours(desk, "a.parquet", "b.parquet", "c.parquet")
     correct(desk, "fix.parquet", 7, 5, 6, 4)
-    for name, first in (("a.parquet", 20), ("c.parquet", 30)):
+    for name, first, ts in (("a.parquet", 20, 0), ("c.parquet", 30, 2)):
         desk.run(upkeep)
-        desk.write(name, id=[first], sym=["A"], ts=[0], px=[0])
-        desk.publish(f"./{name} --replace {name}")
+        desk.write(name, id=[first], sym=["A"], ts=[ts], px=[0])
+        desk.publish(f"./{name} --replace-where ts={ts}")
     assert desk.column("id") == [20, 4, 5, 6, 7, 30]
 
 
 @pytest.mark.parametrize("upkeep", ["log @", "compact @"])
-def test_a_file_that_replaces_a_correction_takes_its_places(desk, upkeep):
+def test_a_second_correction_takes_the_places_of_the_first(desk, upkeep):
     desk.publish(desk.write("a.parquet", id=[0, 1, 2, 3], px=[0] * 4))
     upsert(desk, "fix.parquet", id=[0, 2], px=[1, 1])
     for px in (2, 3):
         desk.run(upkeep)
         desk.write("fix.parquet", id=[9, 2, 0], px=[px] * 3)
-        desk.publish("./fix.parquet --replace fix.parquet")
+        desk.publish("./fix.parquet --upsert-by id")
         assert desk.rows() == [(0, px), (1, 0), (2, px), (3, 0), (9, px)]
 
 
@@ -104,7 +105,7 @@ def test_a_resort_and_a_cut_keep_the_order_of_tied_rows(desk, px):
     desk.run("compact @ --sort-by sym,ts")
     assert desk.column("id") == [1, 3, 5, 7, 9, 11, 0, 2, 4, 6, 8, 10]
     desk.write("b.parquet", id=[50], sym=["A"], ts=[1], px=[0])
-    desk.publish("./b.parquet --replace b.parquet")
+    desk.publish("./b.parquet --replace-where ts=1")
     assert desk.column("id") == [1, 3, 0, 2, 50, 9, 11, 8, 10]
 
 
@@ -142,65 +143,14 @@ def test_an_export_has_corrections_of_other_types_and_folders_in_their_places(de
         assert desk.rows("SELECT id, price, note, day FROM @") == rows
 
 
-@pytest.mark.parametrize("px", [1, 1.5], ids=["copied", "converted"])
-def test_exports_of_a_correction_with_a_new_key_make_a_copy_with_no_double(desk, px):
-    def copy(folder, **options):
-        desk.run(f"export @ {folder}")
-        desk.run(f"publish {desk.table}_copy {folder}", **options)
-        return desk.rows("FROM @_copy")
-
-    desk.publish(desk.write("a.parquet", id=[0, 1], px=[0, 0]))
-    upsert(desk, "fix.parquet", id=[0, 9], px=[px, px])
-    assert copy("./first") == desk.rows()
-    desk.publish(desk.write("later.parquet", id=[10], px=[0]))
-    assert copy("./second") == (rows := desk.rows())
-    upsert(desk, "next.parquet", id=[9, 11], px=[2, 2])
-    desk.run("compact @")
-    assert copy("./third", check=False) in (rows, desk.rows())
-
-
-@pytest.mark.parametrize("upkeep", ["log @", "compact @"])
-@pytest.mark.parametrize("setting", ["log @", "live @ --on"])
-def test_a_replaced_correction_of_the_last_rows_goes_by_its_keys_too(desk, setting, upkeep):
-    desk.publish(desk.write("a.parquet", id=[0, 1, 2]))
-    desk.run(setting)
-    upsert(desk, "fix.parquet", id=[1, 2, 7, 8])
-    for new in ([8, 7], [9]):
-        desk.run(upkeep)
-        desk.write("fix.parquet", id=[*new, 2, 1])
-        desk.publish("./fix.parquet --replace fix.parquet")
-        assert desk.column("id") == [0, 1, 2, *new]
-
-
-@pytest.mark.parametrize(("name", "harm"), [("a.parquet", "doubled"), ("fix.parquet", "lost")])
-def test_a_rewrite_of_one_side_of_an_export_is_refused(desk, name, harm):
-    desk.publish(desk.write("a.parquet", id=[0, 1]))
-    upsert(desk, "fix.parquet", id=[0, 9])
-    desk.run("export @ ./out")
-    rows = pq.read_table(desk.folder / "out" / name).replace_schema_metadata()
-    pq.write_table(rows, desk.folder / "new.parquet")
-    desk.refused(f"publish @ ./out/{name} --replace {name} --based-on 2", harm)
-    (advice,) = desk.refused(f"publish @ ./new.parquet --replace {name} --based-on 2", harm)
-    desk.follow(advice)
-    assert desk.column("id").count(0) == (2 if harm == "doubled" else 0)
-
-
-def test_a_rewrite_of_a_file_that_gave_as_many_rows_as_it_got_is_refused(desk):
-    desk.publish(desk.write("a.parquet", id=[1, 2]))
-    upsert(desk, "f.parquet", id=[1, 5, 6])
-    upsert(desk, "g.parquet", id=[5])
-    desk.run("export @ ./out")
-    desk.refused("publish @ ./out/f.parquet --replace f.parquet --based-on 3", "rows_in_doubt")
-
-
 @pytest.mark.parametrize(("upkeep", "ids"), [("compact @", [5]), ("log @", [4, 5, 6, 7])])
 def test_a_rewrite_of_all_files_keeps_the_order_that_it_was_given(desk, upkeep, ids):
     hours(desk, "a.parquet", "b.parquet", "c.parquet")
     desk.run(upkeep)
     correct(desk, "fix.parquet", *ids)
-    (desk.folder / "old.txt").write_text(desk.run("files @ --names").stdout)
+
     desk.write("new.parquet", id=range(12), sym=["A"] * 12, ts=[0] * 12, px=[0] * 12)
-    desk.publish(f"./new.parquet --replace-list ./old.txt --based-on {desk.token()}")
+    desk.publish(f"./new.parquet --replace-where true --based-on {desk.token()}")
     assert desk.column("id") == list(range(12))
 
 
@@ -208,16 +158,17 @@ def test_a_rewrite_of_one_day_leaves_another_days_correction_in_its_place(desk):
     hours(desk, "a.parquet", "b.parquet", "c.parquet")
     correct(desk, "fix.parquet", 0, 8)
     desk.run("export @ ./out --where id<4")
-    (desk.folder / "old.txt").write_text(desk.run("files @ --names --where id<4").stdout)
     rows = pq.read_table(desk.folder / "out").replace_schema_metadata()
-    pq.write_table(rows, desk.folder / "new.parquet")
-    desk.publish("./new.parquet --replace-list ./old.txt --based-on 4")
+    pq.write_table(rows.filter(pc.field("id") < 4), desk.folder / "new.parquet")
+    desk.publish("./new.parquet --replace-where id<4 --based-on 4")
     assert desk.column("id") == list(range(12))
 
 
-@pytest.mark.parametrize(("fix", "flag"), [("2/fix", ""), ("fix", "--remove fix.parquet")])
+@pytest.mark.parametrize("fix", ["2/fix", "fix"])
 @pytest.mark.parametrize("upkeep", ["log @", "compact @"])
-def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk, upkeep, fix, flag):
+def test_a_day_that_was_wholly_corrected_is_exported_in_place_and_reloaded_where_asked(
+    desk, upkeep, fix
+):
     for day in (1, 2, 3, 4):
         desk.write(f"lake/{day}/a.parquet", id=[10 * day, 10 * day + 2])
     desk.publish("./lake")
@@ -227,20 +178,21 @@ def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk,
     desk.run("export @ ./out")
     assert pq.read_table(min((desk.folder / "out").iterdir()))["id"].to_pylist() == [10, 12]
     assert pq.read_table(desk.folder / "out")["id"].to_pylist() == desk.column("id")
-    for ids, flags in (([20, 21, 22], flag), ([23, 20], "")):
+    for ids, flags in (([20, 21, 22], "--before 4/a.parquet"), ([23, 20], "")):
         desk.run(upkeep)
         desk.write("lake/2/a.parquet", id=ids)
-        desk.publish(f"./lake/2 --base ./lake --replace 2/ {flags}")
-        assert desk.column("id") == [10, 12, *ids, 30, 32, 40, 42]
+        desk.publish(f"./lake/2 --base ./lake --replace-where id//10=2 {flags}")
+        assert desk.column("id") == [10, 12, 30, 32, *ids, 40, 42]
     desk.publish(f"{desk.write('late.parquet', id=[15])} --before 2/a.parquet")
-    assert desk.column("id") == [10, 12, 15, 23, 20, 30, 32, 40, 42]
+    assert desk.column("id") == [10, 12, 30, 32, 15, 23, 20, 40, 42]
 
 
 def test_a_span_that_was_wholly_corrected_is_replaced_in_place(desk):
     hours(desk, "a.parquet", "b.parquet", "c.parquet")
     correct(desk, "fix.parquet", 7, 5, 6, 4)
     new = desk.write("new.parquet", id=[50, 5], sym=["A", "A"], ts=[1, 1], px=[0, 0])
-    desk.publish(f"{new} --delete-where ts=1")
+    desk.refused(f"publish @ {new} --replace-where ts=1", "place_in_doubt")
+    desk.publish(f"{new} --replace-where ts=1 --before c.parquet")
     assert desk.column("id") == [0, 1, 2, 3, 50, 5, 8, 9, 10, 11]
 
 
@@ -380,8 +332,10 @@ def test_giving_up_lost_files_keeps_the_places_of_the_others(cluster, tmp_path):
     upsert(desk, "fix.parquet", id=[76, 70, 2])
     lose_pages(cluster, b"\0\0", b"01.parquet")
     (tmp_path / "lost").write_text(lost := desk.run("lost @").stdout)
-    assert "corrected by" in desk.run("publish @ --remove-list ./lost", check=False).stderr
-    desk.publish("--remove-list ./lost --leave-moved-rows")
+    assert (
+        "has had rows corrected" in desk.run("publish @ --remove-list ./lost", check=False).stderr
+    )
+    desk.publish("--remove-list ./lost --allow-duplicates")
     assert desk.column("id") == [2, *range(2 * len(lost.split()), 80)]
 
 
@@ -395,3 +349,13 @@ def test_lost_places_are_not_guessed(cluster, tmp_path):
     assert "where corrected rows stand" in refused.stderr
     desk.publish("./a.parquet --replace-all")
     assert desk.column("id") == [0, 1]
+
+
+def test_rows_since_does_not_lose_a_corrections_place_in_a_resort(desk):
+    desk.publish(desk.write("a.parquet", id=[0], ts=[0]))
+    desk.publish(desk.write("b.parquet", id=[1, 2], ts=[1, 1]))
+    upsert(desk, "fix.parquet", id=[1], ts=[1])
+    desk.run("compact @ --sort-by ts")
+    done = desk.cluster.host.run("query", f"FROM rows_since('{desk.table}', 1)", check=False)
+    assert done.returncode == 1 and "can no longer be told" in done.stderr
+    assert desk.rows("SELECT list(id) FROM changes_since('@', 1)") == [([1, 2],)]

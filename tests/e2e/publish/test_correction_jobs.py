@@ -29,12 +29,12 @@ def test_a_new_folder_with_an_earlier_corrections_name_and_bytes_is_in_doubt(
 
     cluster.publish("dated", write(tmp_path / "a.parquet", symbol=["A"], state=["open"]))
     cluster.run(*upsert("monday", "halted"))
-    cluster.run(*upsert("tuesday", "open"), "--allow-duplicates")
+    cluster.run(*upsert("tuesday", "open"), "--reapply")
     again = upsert("wednesday", "halted")
     assert "[rows_in_doubt]" in refusal(cluster, *again)
     cluster.run(*again, "--append")
     assert values(cluster, "dated", "state") == ["open"]
-    cluster.run(*again, "--allow-duplicates")
+    cluster.run(*again, "--reapply")
     assert values(cluster, "dated", "state") == ["halted"]
 
 
@@ -53,7 +53,9 @@ def test_a_job_that_writes_to_one_path_may_have_many_empty_days(shared_cluster, 
     cluster.publish("quiet", write(tmp_path / "a.parquet", id=[1, 2, 3], x=[0, 0, 0]))
     for day in ([1], [], [2], [], [3], [], []):
         ids = pa.array(day, pa.int64())
-        cluster.publish("quiet", write(tmp_path / "fix.parquet", id=ids, x=ids), "--by-values", "--upsert-by=id")
+        cluster.publish(
+            "quiet", write(tmp_path / "fix.parquet", id=ids, x=ids), "--by-values", "--upsert-by=id"
+        )
     assert values(cluster, "quiet") == [1, 2, 3]
 
 
@@ -139,27 +141,13 @@ def test_upserting_again_mends_a_lost_file_under_its_second_name(
     assert not cluster.run("lost", "t").stdout
 
 
-@pytest.mark.parametrize("folder", ["lake", "lake/fixes"])
-@pytest.mark.parametrize(("way", "prices"), [(0, [1, 2, 99]), (1, [2, 99])])
-def test_an_upsert_passes_over_no_correction_that_was_only_appended(desk, folder, way, prices):
-    desk.write("lake/a.parquet", id=[1, 2], px=[1, 2])
-    desk.publish("./lake")
-    desk.write("lake/fixes/f.parquet", id=[1], px=[99])
-    desk.publish("./lake")
-    desk.run("compact @")
-    job = f"publish @ ./{folder} --by-values --upsert-by id"
-    desk.follow(desk.refused(job, "f.parquet was published without --upsert-by")[way])
-    desk.run(job + " --append" * (way == 0))
-    assert sorted(desk.column("px")) == prices
-
-
 def test_a_lake_that_was_loaded_plainly_goes_on_by_upserts(desk):
     desk.write("lake/0.parquet", id=[1, 2], px=[0, 0])
     desk.publish("./lake")
     for px in (1, 2):
-        desk.publish("./lake --by-values --upsert-by id")
+        desk.publish("./lake --by-values --upsert-by id --append")
         desk.write(f"lake/{px}.parquet", id=[1], px=[px])
-        desk.publish("./lake --by-values --upsert-by id")
+        desk.publish("./lake --by-values --upsert-by id --append")
     assert sorted(desk.rows()) == [(1, 2), (2, 0)]
 
 

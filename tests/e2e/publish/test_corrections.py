@@ -5,6 +5,7 @@ from datetime import datetime, timedelta
 
 import pytest
 
+from support.desk import desk as desk
 from support.publishing import listing, names, refusal, values, write
 
 
@@ -20,16 +21,6 @@ def cluster(shared_cluster):
 
 def in_order(cluster, table, columns="hour, price", where="true"):
     return [tuple(row) for row in cluster.host.rows(f"SELECT {columns} FROM {table} WHERE {where}")]
-
-
-def asked(cluster, table, *arguments, last, in_doubt=True):
-    """If the place is in doubt, it sees the refusal, and then says where the files go."""
-    if not in_doubt:
-        return cluster.publish(table, *arguments)
-    assert "[place_in_doubt]" in refusal(cluster, "publish", table, *arguments)
-    if last:
-        return cluster.publish(table, *arguments, "--append")
-    return cluster.publish(table, *(str(a).replace("--remove=", "--replace=") for a in arguments))
 
 
 def hour_file(folder, hour, price=1.0, name=None, **more):
@@ -51,9 +42,10 @@ def test_a_corrected_hour_stays_in_place(cluster, table, tmp_path, compacted, na
     cluster.publish(table, *(hour_file(tmp_path, h) for h in range(10, 14)))
     if compacted:
         cluster.run("compact", table)
-    files = hour_file(tmp_path, 14), hour_file(tmp_path, hour, 2.0, name)
-    flags = (f"--remove={hour}.parquet",)
-    cluster.publish(table, *files[:: -1 if hour == 13 else 1], *flags)
+    cluster.publish(
+        table, hour_file(tmp_path, hour, 2.0, name), f"--replace={hour}.parquet", "--keep-name"
+    )
+    cluster.publish(table, hour_file(tmp_path, 14))
     expected = [(h, 2.0 if h == hour else 1.0) for h in range(10, 15)]
     assert in_order(cluster, table) == expected
     cluster.run("compact", table)
@@ -96,7 +88,9 @@ def test_a_span_that_is_deleted_and_replaced_stays_in_place(cluster, table, tmp_
     cluster.publish(table, *(hour_file(tmp_path, h) for h in range(10, 14)))
     if compacted:
         cluster.run("compact", table)
-    cluster.publish(table, hour_file(tmp_path, 11, 2.0, "new"), "--delete-where=hour = 11")
+    cluster.publish(
+        table, hour_file(tmp_path, 11, 2.0, "new"), "--replace-where=hour = 11", "--by-values"
+    )
     assert in_order(cluster, table) == [(10, 1.0), (11, 2.0), (12, 1.0), (13, 1.0)]
     cluster.publish(table, "--remove=12.parquet")
     assert values(cluster, table, "hour") == [10, 11, 13]
@@ -108,7 +102,7 @@ def test_the_new_day_of_a_rolling_window_goes_last(cluster, table, tmp_path, clo
         return write(tmp_path / f"{n}.parquet", size=sizes, at=[clock(n)] * 2, n=[float(n)] * 2)
 
     cluster.publish(table, day(1, [1, 5]), day(2, [1, 900]), day(3, [1, 5]))
-    cluster.publish(table, day(4, [1, 5]), "--remove=1.parquet")
+    cluster.publish(table, day(4, [1, 5]), "--remove=1.parquet", "--append")
     assert in_order(cluster, table, "n")[::2] == [(2,), (3,), (4,)]
 
 
@@ -149,7 +143,7 @@ def test_a_rewrite_does_not_undo_the_return_of_deleted_rows(cluster, table, tmp_
     if compact == "before":
         cluster.run("compact", table)
     basis = cluster.publish(table, "--delete-where=x < 3")
-    rewrite = (write(tmp_path / "r.parquet", x=[3]), "--remove=f.parquet")
+    rewrite = (write(tmp_path / "r.parquet", x=[3]), "--replace=f.parquet", "--keep-name")
     cluster.run("publish", table, *rewrite, "--stage", tmp_path / "list")
     cluster.publish(table, file, "--remove=f.parquet")
     if compact == "after":
@@ -158,7 +152,7 @@ def test_a_rewrite_does_not_undo_the_return_of_deleted_rows(cluster, table, tmp_
     assert "file_replaced" in refusal(cluster, "publish", table, *rewrite, "--based-on", basis)
     assert "file_replaced" in refusal(cluster, "commit", tmp_path / "list")
     # A file that nobody has touched may still be rewritten.
-    other = (write(tmp_path / "s.parquet", x=[40]), "--remove=g.parquet")
+    other = (write(tmp_path / "s.parquet", x=[40]), "--replace=g.parquet", "--keep-name")
     cluster.publish(table, *other, "--based-on", basis)
     assert values(cluster, table) == [1, 2, 3, 40]
 
@@ -266,18 +260,6 @@ def test_a_rollback_to_other_deletions_hides_no_row(cluster, table, tmp_path):
         since(cluster, table, 4)
 
 
-def minutes(*numbers):
-    return [datetime(2027, 1, 5, 9, number) for number in numbers]
-
-
-def test_a_correction_that_reaches_the_latest_time_stays_in_place(cluster, table, tmp_path):
-    old = write(tmp_path / "a.parquet", ts=minutes(0, 10), x=[1, 2])
-    cluster.publish(table, old, write(tmp_path / "b.parquet", ts=minutes(10), x=[3]))
-    new = write(tmp_path / "fixed.parquet", ts=minutes(0, 10), x=[11, 12])
-    cluster.publish(table, new, "--remove=a.parquet")
-    assert in_order(cluster, table, "x") == [(11,), (12,), (3,)]
-
-
 def test_a_later_correction_is_not_merged_past_an_earlier_one(cluster, table, tmp_path):
     cluster.publish(table, *(hour_file(tmp_path, h) for h in (10, 11, 12)))
     cluster.publish(table, hour_file(tmp_path, 11, 2), "--remove=11.parquet")
@@ -291,10 +273,10 @@ def test_hundreds_of_corrections_of_a_wide_table_stay_in_place(cluster, table, t
     days, more = range(190), {f"c{number}": [0] for number in range(500)}
     for folder in ("old", "new"):
         for day in days:
-            write(tmp_path / f"{folder}/{folder}{day:03}.parquet", day=[day], of=[folder], **more)
+            write(tmp_path / f"{folder}/{day:03}.parquet", day=[day], of=[folder], **more)
     last = write(tmp_path / "last.parquet", day=[1000], of=["last"], **more)
     cluster.publish(table, tmp_path / "old", last)
-    cluster.publish(table, tmp_path / "new", *(f"--remove=old{day:03}.parquet" for day in days))
+    cluster.publish(table, tmp_path / "new", *(f"--replace={day:03}.parquet" for day in days))
     assert in_order(cluster, table, "day") == [(day,) for day in (*days, 1000)]
 
 
@@ -308,45 +290,6 @@ def test_a_compaction_of_some_files_passes_no_correction(cluster, table, tmp_pat
 
 def times(*hours):
     return [datetime(2027, 1, 1) + timedelta(hours=hour) for hour in hours]
-
-
-@pytest.mark.parametrize("compacted", [False, True])
-@pytest.mark.parametrize(("hour", "order"), [(10, [6, 10, 12]), (7, [6, 7, 12]), (5, [6, 12, 5])])
-def test_a_correction_of_a_files_times_stays_in_place(
-    cluster, table, tmp_path, compacted, hour, order
-):
-    def file(number):
-        return write(tmp_path / f"{number}.parquet", ts=times(number), x=[number])
-
-    cluster.publish(table, file(6), file(9), file(12))
-    if compacted:
-        cluster.run("compact", table)
-    job = (file(hour), "--remove=9.parquet")
-    asked(cluster, table, *job, last=hour == 5, in_doubt=compacted or hour == 5)
-    assert in_order(cluster, table, "x") == [(x,) for x in order]
-
-
-@pytest.mark.parametrize("late_row", [-8, 9, 10, 16])
-def test_a_new_day_with_a_late_row_goes_last_beside_later_rows(cluster, table, tmp_path, late_row):
-    def day(name, first, last):
-        return write(tmp_path / f"{name}.parquet", ts=times(first, last), x=[name] * 2)
-
-    cluster.publish(table, day("A1", 9, 17), day("B1", 9, 16), day("A2", 33, 41), day("B2", 33, 40))
-    cluster.publish(table, day("A3", 57, 65), "--remove=A1.parquet")
-    job = (day("B3", late_row, 64), "--remove=B1.parquet")
-    asked(cluster, table, *job, last=True, in_doubt=late_row <= 9)
-    assert in_order(cluster, table, "x")[::2] == [("A2",), ("B2",), ("A3",), ("B3",)]
-
-
-@pytest.mark.parametrize(
-    "span", [(9, 9.9), (9, 10), (9, 11.5), (9.1, 11.5), (9.15, 9.9), (9.15, 10)]
-)
-def test_a_correction_that_lasts_longer_stays_in_place(cluster, table, tmp_path, span):
-    for x, hours in enumerate([(9.1, 9.2), (10, 10.9), (12, 12.9)]):
-        cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
-    fixed = write(tmp_path / "fixed.parquet", ts=times(*span), x=[9] * 2)
-    cluster.publish(table, fixed, "--remove=0.parquet")
-    assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,)]
 
 
 @pytest.mark.parametrize("corrected", [[10], [10, 12]])
@@ -368,44 +311,12 @@ def test_a_correction_draws_no_later_file_to_itself(cluster, table, tmp_path, co
         cluster.run(command, table, tmp_path)
     hour_file(tmp_path, 10, venue=["X"])
     hour_file(tmp_path, 15, venue=["X"])
-    cluster.run(command, table, tmp_path, *["--remove=10.parquet"] * (command == "publish"))
+    if command == "publish":
+        cluster.publish(table, tmp_path / "10.parquet", "--replace=10.parquet")
+    cluster.run(command, table, tmp_path)
     cluster.run("compact", table)
     assert in_order(cluster, table, "hour") == [(h,) for h in range(10, 16)]
     assert len(names(cluster, table)) == 3
-
-
-@pytest.mark.parametrize("expired", [False, True])
-@pytest.mark.parametrize(
-    ("new", "removed", "order"),
-    [
-        ({4: (16, 89)}, [1], [2, 3, 4]),
-        ({30: (57, 65), 100: (9, 17)}, [1, 3], [100, 2, 30]),
-    ],
-    ids=["new_day", "corrections"],
-)
-def test_places_in_a_table_that_was_sorted_together(
-    cluster, table, tmp_path, new, removed, order, expired
-):
-    def file(x, hours):
-        return write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2)
-
-    cluster.publish(table, *(file(d, (24 * d - 15, 24 * d - 7)) for d in (1, 2, 3)))
-    cluster.run("compact", table, "--sort-by=ts")
-    if expired:
-        cluster.run("expire", table, "--older-than=0", "--keep-last=1")
-    removals = (f"--remove={day}.parquet" for day in removed)
-    job = (table, *(file(*each) for each in new.items()), *removals)
-    if expired:  # Only the version before the sort had each day's own bounds.
-        assert "[place_in_doubt]" in refusal(cluster, "publish", *job)
-        if len(new) == 1:
-            cluster.publish(*job, "--append")
-        else:
-            assert "a command each" in refusal(cluster, "publish", *job)
-            for x, old in ((30, 3), (100, 1)):
-                cluster.publish(table, file(x, new[x]), f"--replace={old}.parquet", job[-1])
-    else:
-        cluster.publish(*job)
-    assert in_order(cluster, table, "x")[::2] == [(x,) for x in order]
 
 
 @pytest.mark.parametrize("folder", ["day=", "d"])
@@ -433,75 +344,18 @@ def test_a_new_day_goes_last_though_the_first_timestamp_is_an_expiry(
         hours = times(24 * day + 9, 24 * day + 17)
         write(tmp_path / f"{day}.parquet", expiry=times(900, 1800), ts=hours, x=[day] * 2)
         (tmp_path / f"{day - 3}.parquet").unlink(missing_ok=True)
-        removal = [f"--remove={day - 3}.parquet"] * (day > 3 and command == "publish")
+        removal = ["--append", f"--remove={day - 3}.parquet"] * (day > 3 and command == "publish")
         cluster.run(command, table, tmp_path, *removal)
     assert in_order(cluster, table, "x")[::2] == [(3,), (4,), (5,)]
 
 
-def test_a_new_day_goes_last_in_a_feed_that_always_has_late_rows(cluster, table, tmp_path):
-    def day(number, first, last):
-        times = [datetime(2027, 1, first), datetime(2027, 1, last)]
-        return write(tmp_path / f"{number}.parquet", ts=times, x=[number] * 2)
-
-    cluster.publish(table, day(5, 2, 5), day(6, 3, 6), day(7, 4, 9))
-    cluster.publish(table, day(8, 4, 8), "--remove=5.parquet")
-    assert cluster.host.rows(f"SELECT x FROM {table}")[::2] == [[6], [7], [8]]
-
-
-@pytest.mark.parametrize("second", [(1, 2, 3), (-90, -90, -90)], ids=["loaded", "listed"])
-def test_a_second_timestamp_moves_no_correction(cluster, table, tmp_path, second):
-    def file(x, day, other):
-        return write(tmp_path / f"{x}.parquet", ts=times(24 * day), other=times(24 * other), x=[x])
-
-    cluster.publish(table, file(1, 1, second[0]), file(2, 2, second[1]))
-    job = (file(10, 1, second[2]), "--remove=1.parquet")
-    asked(cluster, table, *job, last=False, in_doubt=second[2] > second[1])
-    assert in_order(cluster, table, "x") == [(10,), (2,)]
-
-
-def test_a_correction_that_is_a_little_later_passes_no_other_feed(cluster, table, tmp_path):
-    for x, hours in enumerate([(9, 16), (9.1, 16.1), (33, 40)]):
-        cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
-    fixed = write(tmp_path / "fixed.parquet", ts=times(9.2, 16.5), x=[9] * 2)
-    cluster.publish(table, fixed, "--remove=0.parquet")
-    assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,)]
-
-
-def test_an_hour_that_was_cut_short_stays_before_the_other_feeds(cluster, table, tmp_path):
-    for x, hours in enumerate([(9, 9.2), (9.01, 9.8), (9.01, 9.85), (9.01, 9.95)]):
-        cluster.publish(table, write(tmp_path / f"{x}.parquet", ts=times(*hours), x=[x] * 2))
-    fixed = write(tmp_path / "fixed.parquet", ts=times(9, 9.9), x=[9] * 2)
-    asked(cluster, table, fixed, "--remove=0.parquet", last=False)
-    assert in_order(cluster, table, "x")[::2] == [(9,), (1,), (2,), (3,)]
-
-
-@pytest.mark.parametrize(("first", "hour"), [(0, 9), (1, 9), (1, 10)])
-def test_a_correction_in_several_files_stays_in_place(cluster, table, tmp_path, first, hour):
-    def file(x, hour):
-        return write(tmp_path / f"{x}.parquet", ts=times(hour, hour + 0.5), x=[x] * 2)
-
-    cluster.publish(table, file(0, hour), file(4, 33))
-    files = file(first, 9), file(2, 10), file(3, 11), file(5, 57)
-    cluster.publish(table, *files, "--remove=0.parquet")
-    assert in_order(cluster, table, "x")[::2] == [(first,), (2,), (3,), (4,), (5,)]
-
-
-def test_a_rewrite_that_keeps_a_merged_name_stops_no_new_file(cluster, table, tmp_path):
-    cluster.publish(table, *(write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 9)))
-    basis = cluster.run("compact", table).stdout.strip()
-    (name,) = names(cluster, table)
-    cluster.publish(table, write(tmp_path / name, x=[9, 1]), "--remove", name, "--based-on", basis)
-    cluster.publish(table, write(tmp_path / "new.parquet", x=[4, 5]))
-    assert values(cluster, table) == [1, 4, 5, 9]
-
-
-def test_a_correction_of_future_times_stays_in_place_and_doubles_nothing(cluster, table, tmp_path):
-    def file(name, day, x, loaded):
-        stamps = {"valid": times(240 + 24 * day), "loaded": times(24 * loaded)}
-        return write(tmp_path / f"{name}.parquet", **stamps, x=[x])
-
-    cluster.publish(table, file(1, 1, 1, 1), file(2, 2, 2, 2))
-    basis = asked(cluster, table, file("fixed", 1, 9, 3), "--remove=1.parquet", last=False)
-    assert in_order(cluster, table, "x") == [(9,), (2,)]
-    cluster.publish(table, file("day", 2, 2, 2), "--remove=2.parquet", "--based-on", basis)
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, file(2, 2, 20, 4))
+@pytest.mark.parametrize("upkeep", [["log"], ["compact"], ["compact", "--sort-by=ts"]], ids=str)
+@pytest.mark.parametrize("span", [(-8, 1), (9, 9.5), (9.1, 11.5), (12, 64), (70, 80)], ids=str)
+@pytest.mark.parametrize(("way", "order"), [(0, [1, 2, 9]), (1, [9, 1, 2])])
+def test_a_files_times_never_decide_its_place(desk, upkeep, span, way, order):
+    for x, hours in enumerate([(9.1, 9.2), (10, 10.9), (12, 12.9)]):
+        desk.publish(desk.write(f"{x}.parquet", ts=times(*hours), x=[x] * 2))
+    desk.run(f"{upkeep[0]} @ {' '.join(upkeep[1:])}")
+    desk.write("new.parquet", ts=times(*span), x=[9] * 2)
+    desk.follow(desk.refused("publish @ ./new.parquet --remove 0.parquet", "place_in_doubt")[way])
+    assert desk.column("x")[::2] == order

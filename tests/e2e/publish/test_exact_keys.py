@@ -26,7 +26,9 @@ def test_a_folder_that_widens_a_key_replaces_no_other_row(desk):
 def test_a_first_upsert_compares_keys_in_their_chosen_type(desk):
     desk.write("fixes/h=9/a.parquet", id=[1], px=[1])
     desk.write("fixes/h=09/b.parquet", id=[1], px=[2])
-    done = desk.run("publish @ ./fixes --by-values --upsert-by h,id --partition-type h=INTEGER", check=False)
+    done = desk.run(
+        "publish @ ./fixes --by-values --upsert-by h,id --partition-type h=INTEGER", check=False
+    )
     assert "duplicate_key" in done.stderr
 
 
@@ -118,7 +120,9 @@ def test_nor_is_a_name_in_a_list_taken_for_another(desk):
     assert desk.column("x") == [1]
 
 
-@pytest.mark.parametrize("use", ["{} --by-values --upsert-by strike", "--delete-keys {} --key-columns strike"])
+@pytest.mark.parametrize(
+    "use", ["{} --by-values --upsert-by strike", "--delete-keys {} --key-columns strike"]
+)
 @pytest.mark.parametrize("row", [0, 1])
 def test_in_a_widened_column_a_key_has_the_width_of_its_row(desk, use, row):
     ours, theirs = [floats(100.1), pa.array([200.1])], [pa.array([100.1]), floats(200.1)]

@@ -155,7 +155,7 @@ def test_equal_files_that_are_written_again_both_count(shared_cluster, tmp_path)
         shared_cluster.publish("twins", write(tmp_path / f"{name}.parquet", x=[1]), "--allow-duplicates")  # fmt: skip
     shared_cluster.publish("twins", write(tmp_path / "c.parquet", x=[2], y=[3]))
     shared_cluster.run("export", "twins", tmp_path / "out")
-    shared_cluster.publish("twins_again", tmp_path / "out")
+    shared_cluster.publish("twins_again", tmp_path / "out", "--allow-duplicates")
     assert shared_cluster.host.rows("SELECT count(*) FROM twins_again") == [[3]]
 
 
@@ -291,10 +291,7 @@ def test_values_in_files_give_every_reader_the_types_and_order(shared_cluster, t
     for hour in (9, 10):
         write(tmp_path / f"in/day=2027-01-05/hour={hour}/a.parquet", x=[hour])
         shared_cluster.publish("hourly", tmp_path / "in")
-    note = shared_cluster.run("export", "hourly", tmp_path / "folders").stderr
-    assert "'day' as text" in note and "hour=10/a.parquet before" in note
-    out = tmp_path / "out"
-    assert "as text" not in shared_cluster.run("export", "hourly", out, "--values-in-files").stderr
+    shared_cluster.run("export", "hourly", out := tmp_path / "out")
     expected = [{"x": hour, "day": dt.date(2027, 1, 5), "hour": hour} for hour in (9, 10)]
     assert pq.read_table(out).to_pylist() == pl.read_parquet(out).to_dicts() == expected
     assert duckdb.sql(f"FROM read_parquet('{out}')").fetch_arrow_table().to_pylist() == expected
@@ -307,3 +304,21 @@ def test_names_that_sort_only_as_text_get_their_place(shared_cluster, tmp_path):
     shared_cluster.run("export", "textual", tmp_path / "out")
     shared_cluster.publish("textual_again", tmp_path / "out")
     assert shared_cluster.host.rows("FROM textual_again") == [[0], [1]]
+
+
+@pytest.mark.parametrize(
+    ("folders", "flags", "kept"),
+    [
+        (["hour=8", "hour=9"], [], True),
+        (["hour=8", "hour=9"], ["--values-in-files"], False),
+        (["hour=9", "hour=10"], [], False),
+        (["day=2027-01-05", "day=2027-01-06"], [], False),
+    ],
+)
+def test_folders_are_kept_only_if_readers_get_them_right(cluster, tmp_path, folders, flags, kept):
+    for x, folder in enumerate(folders):
+        write(tmp_path / f"in/{folder}/a.parquet", x=[x])
+    cluster.publish("t", tmp_path / "in")
+    cluster.run("export", "t", tmp_path / "out", *flags)
+    assert (tmp_path / "out" / folders[0]).exists() == kept
+    assert pq.read_table(tmp_path / "out").to_pylist() == cluster.host.arrow("FROM t").to_pylist()

@@ -29,7 +29,7 @@ def test_a_command_starts_again_from_the_new_head(cluster, tmp_path, name):
         (root,) = (cluster.origin.data / "blobs" / table).glob(f"{digest}*")
         arguments = [table, *(new if flag == "NEW" else flag for flag in flags)]
         if command == "commit":
-            cluster.publish(table, new, "--remove=b.parquet", "--stage", staged)
+            cluster.publish(table, new, "--remove=b.parquet", "--append", "--stage", staged)
             arguments = [staged]
         with held_at_step(cluster, step, command, *arguments, only="metadata") as process:
             if not process.held:
@@ -53,7 +53,7 @@ def test_a_removal_whose_head_is_freed_takes_no_later_file(cluster, tmp_path):
         table = f"t{step}"
         digest = cluster.publish(table, *first).rpartition("-")[2]
         (root,) = (cluster.origin.data / "blobs" / table).glob(f"{digest}*")
-        command = ("publish", table, new, "--remove=b.parquet")
+        command = ("publish", table, new, "--remove=b.parquet", "--append")
         with held_at_step(cluster, step, *command, only="metadata") as process:
             if not process.held:
                 break

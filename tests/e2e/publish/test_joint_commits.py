@@ -55,7 +55,7 @@ def test_a_correction_to_two_tables_is_one_commit(shared_cluster, tmp_path):
     cluster = shared_cluster
     commit(cluster, *(stage(cluster, tmp_path, t, x) for t in ("fix_a", "fix_b") for x in (1, 2)))
     lists = [
-        stage(cluster, tmp_path, "fix_a", 3, "--remove=1.parquet"),
+        stage(cluster, tmp_path, "fix_a", 3, "--remove=1.parquet", "--append"),
         stage(cluster, tmp_path, "fix_b", None, "--remove=2.parquet"),
     ]
     assert (values(cluster, "fix_a"), values(cluster, "fix_b")) == ([1, 2], [1, 2])

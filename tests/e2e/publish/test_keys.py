@@ -30,7 +30,8 @@ def rows(cluster, table):
 def test_an_upsert_replaces_and_adds_in_one_version(cluster, table, tmp_path):
     fix = write(tmp_path / "fix.parquet", ID=[2**40, 2], v=["n", "B"])
     assert (
-        "--upsert-by: 1" in cluster.run("publish", table, fix, "--by-values", "--upsert-by=id", "--dry-run").stderr
+        "--upsert-by: 1"
+        in cluster.run("publish", table, fix, "--by-values", "--upsert-by=id", "--dry-run").stderr
     )
     token = cluster.publish(table, fix, "--by-values", "--upsert-by=id")
     assert token.startswith(f"{table}@2-")
@@ -41,7 +42,9 @@ def test_an_upsert_replaces_and_adds_in_one_version(cluster, table, tmp_path):
 
 def test_an_upsert_erases_in_a_table_that_takes_no_marks(cluster, table, tmp_path):
     cluster.publish(table, "--no-mark")
-    cluster.publish(table, write(tmp_path / "fix.parquet", id=[2], v=["B"]), "--by-values", "--upsert-by=id")
+    cluster.publish(
+        table, write(tmp_path / "fix.parquet", id=[2], v=["B"]), "--by-values", "--upsert-by=id"
+    )
     assert listing(cluster, "log", table)[0]["marked_rows"] == 0
     assert rows(cluster, table) == "1a 2B 3c"
 
@@ -49,14 +52,22 @@ def test_an_upsert_erases_in_a_table_that_takes_no_marks(cluster, table, tmp_pat
 def test_a_folder_applies_each_file_once_and_a_named_file_again(cluster, table, tmp_path):
     for day, value in enumerate("xyx"):
         write(tmp_path / f"fixes/{day}.parquet", id=[1], v=[value])
-        cluster.publish(table, tmp_path / "fixes", "--by-values", "--upsert-by=id", "--allow-duplicates")
+        cluster.publish(
+            table, tmp_path / "fixes", "--by-values", "--upsert-by=id", "--append", "--reapply"
+        )
         assert rows(cluster, table) == f"1{value} 2b 3c"
-    listed = ["publish", table, *sorted((tmp_path / "fixes").iterdir()), "--by-values", "--upsert-by=id"]
+    listed = [
+        "publish",
+        table,
+        *sorted((tmp_path / "fixes").iterdir()),
+        "--by-values",
+        "--upsert-by=id",
+    ]
     assert "rows_in_doubt" in refusal(cluster, *listed)
     assert "no version was made" in cluster.run(*listed, "--append").stderr
-    cluster.publish(table, tmp_path / "fixes/1.parquet", "--by-values", "--upsert-by=id")
+    cluster.publish(table, tmp_path / "fixes/1.parquet", "--upsert-by=id", "--reapply")
     assert rows(cluster, table) == "1y 2b 3c"
-    cluster.publish(table, tmp_path / "first.parquet", "--by-values", "--upsert-by=id")
+    cluster.publish(table, tmp_path / "first.parquet", "--upsert-by=id", "--reapply")
     assert rows(cluster, table) == "1a 2b 3c"
     assert names(cluster, table) == ["first.parquet"]
     cluster.run("check", table)
@@ -71,8 +82,13 @@ def test_a_job_may_write_its_corrections_to_one_path(cluster, table, tmp_path, g
         ([2, 3], "y", "1x 2y 3y"),
     ]:
         write(tmp_path / "out/fix.parquet", id=ids, v=[value] * 2)
-        token = cluster.publish(table, tmp_path / given, "--by-values", "--upsert-by=id")
-        assert cluster.publish(table, tmp_path / given, "--by-values", "--upsert-by=id") == token
+        token = cluster.publish(
+            table, tmp_path / given, "--by-values", "--upsert-by=id", "--reapply"
+        )
+        assert (
+            cluster.publish(table, tmp_path / given, "--by-values", "--upsert-by=id", "--reapply")
+            == token
+        )
         assert rows(cluster, table) == after
 
 
@@ -81,32 +97,49 @@ def test_bad_keys_of_an_upsert_change_nothing(cluster, table, tmp_path):
     null = write(tmp_path / "null.parquet", id=[1, None], v=["x", "y"])
     a, b = (write(tmp_path / f"{v}.parquet", id=[7], v=[v]) for v in "ab")
     for arguments, message in [
-        ([twice, "--by-values", "--upsert-by=id, v"], "twice.parquet has two rows with id = 7, v = 'x'"),
+        (
+            [twice, "--by-values", "--upsert-by=id, v"],
+            "twice.parquet has two rows with id = 7, v = 'x'",
+        ),
         ([a, b, "--by-values", "--upsert-by=id"], f"{a} and {b} both have a row with id = 7"),
         ([null, "--by-values", "--upsert-by=id"], "no value for the key 'id'"),
-        ([write(tmp_path / "v.parquet", v=["x"]), "--by-values", "--upsert-by=id"], "no value for the key 'id'"),
-        ([write(tmp_path / "id.parquet", id=[1]), "--by-values", "--upsert-by=id"], "lacks the column 'v'"),
+        (
+            [write(tmp_path / "v.parquet", v=["x"]), "--by-values", "--upsert-by=id"],
+            "no value for the key 'id'",
+        ),
+        (
+            [write(tmp_path / "id.parquet", id=[1]), "--by-values", "--upsert-by=id"],
+            "lacks the column 'v'",
+        ),
         ([a, "--by-values", "--upsert-by=idd"], "no column 'idd'"),
-        ([write(tmp_path / "k.parquet", id=[1], v=["x"], k=[1]), "--by-values", "--upsert-by=k"], "no column 'k'"),
+        (
+            [write(tmp_path / "k.parquet", id=[1], v=["x"], k=[1]), "--by-values", "--upsert-by=k"],
+            "no column 'k'",
+        ),
     ]:
         assert message in refusal(cluster, "publish", table, *arguments)
         assert message in cluster.run("publish", table, *arguments, "--dry-run", check=False).stderr
-    assert "duplicate_key" in refusal(cluster, "publish", "absent", twice, "--by-values", "--upsert-by=id")
+    assert "duplicate_key" in refusal(
+        cluster, "publish", "absent", twice, "--by-values", "--upsert-by=id"
+    )
     refusal(cluster, "publish", table, a, "--by-values", "--upsert-by", "", code=2)
 
 
 def test_a_key_that_the_table_has_twice_needs_a_flag(cluster, table, tmp_path):
     fix = write(tmp_path / "fix.parquet", id=[2], v=["B"])
     cluster.publish(table, fix)
-    assert "2 rows with id = 2" in refusal(cluster, "publish", table, fix, "--by-values", "--upsert-by=id")
-    cluster.publish(table, fix, "--by-values", "--upsert-by=id", "--allow-duplicates")
+    flags = "--by-values", "--upsert-by=id", "--reapply"
+    assert "2 rows with id = 2" in refusal(cluster, "publish", table, fix, *flags)
+    cluster.publish(table, fix, *flags, "--allow-duplicates")
     assert rows(cluster, table) == "1a 2B 3c"
 
 
 def test_a_float_that_may_be_a_rounded_id_is_no_key(cluster, tmp_path):
     cluster.publish("long_ids", write(tmp_path / "a.parquet", id=[2**60, 2**60 + 1]))
     fix = write(tmp_path / "fix.parquet", id=[float(2**60 + 1)])
-    assert "bad_key" in refusal(cluster, "publish", "long_ids", fix, "--by-values", "--upsert-by=id")
+    assert "bad_key" in refusal(
+        cluster, "publish", "long_ids", fix, "--by-values", "--upsert-by=id"
+    )
     assert "bad_key" in refusal(cluster, "publish", "long_ids", "--delete-keys", fix)
 
 
@@ -119,9 +152,9 @@ def test_a_date_without_its_century_is_no_key(cluster, tmp_path):
 def test_a_folders_value_may_be_a_key(cluster, tmp_path):
     for day in (1, 2):
         write(tmp_path / f"lake/day={day}/a.parquet", id=[1, 2], v=["a", "b"])
-    cluster.publish("days", tmp_path / "lake", "--by-values", "--upsert-by=day,id")
+    cluster.publish("days", tmp_path / "lake", "--upsert-by=day,id", "--append")
     write(tmp_path / "lake/day=1/b.parquet", id=[2], v=["B"])
-    cluster.publish("days", tmp_path / "lake", "--by-values", "--upsert-by=day,id")
+    cluster.publish("days", tmp_path / "lake", "--upsert-by=day,id", "--append")
     assert rows(cluster, "days") == "1a 2B 1a 2b"
 
 
@@ -132,7 +165,10 @@ def test_staged_keys_need_no_file_at_the_commit(cluster, table, tmp_path):
 
     fix = write(tmp_path / "fix.parquet", id=[1, 4], v=["A", "D"])
     keys = write(tmp_path / "keys.parquet", id=[2, 5])
-    upsert, deletion = stage("u", fix, "--by-values", "--upsert-by=id"), stage("d", "--delete-keys", keys)
+    upsert, deletion = (
+        stage("u", fix, "--by-values", "--upsert-by=id"),
+        stage("d", "--delete-keys", keys),
+    )
     plain = stage("p", write(tmp_path / "more.parquet", id=[6], v=["f"]))
     fix.unlink()
     keys.unlink()
@@ -145,7 +181,9 @@ def test_staged_keys_need_no_file_at_the_commit(cluster, table, tmp_path):
 
 def test_upserts_that_race_leave_one_row_for_each_key(cluster, table, tmp_path):
     fixes = [write(tmp_path / f"{v}.parquet", id=[2, 9], v=[v, v]) for v in "wxyz"]
-    for run in [start(cluster, "publish", table, fix, "--by-values", "--upsert-by=id") for fix in fixes]:
+    for run in [
+        start(cluster, "publish", table, fix, "--by-values", "--upsert-by=id") for fix in fixes
+    ]:
         said = run.communicate()[1]
         assert run.returncode == 0, said
     assert rows(cluster, table) in [f"1a 2{v} 3c 9{v}" for v in "wxyz"]
@@ -164,7 +202,9 @@ def test_an_asof_join_finds_a_corrected_quote(cluster, tmp_path):
         return [bid for (bid,) in cluster.host.rows(f"SELECT bid FROM {join} ORDER BY t.ts")]
 
     def correct(name, **columns):
-        cluster.publish("quotes", write(tmp_path / f"{name}.parquet", columns), "--by-values", "--upsert-by=seq")
+        cluster.publish(
+            "quotes", write(tmp_path / f"{name}.parquet", columns), "--by-values", "--upsert-by=seq"
+        )
 
     cluster.publish("trades", write(tmp_path / "trades.parquet", ts=[15, 25, 35, 45]))
     correct("a", seq=[1, 2], ts=[10, 20], bid=[1, 2])
@@ -259,5 +299,5 @@ def test_the_examples_in_the_manual_run(cluster, tmp_path):
     script = examples("docs/corrections.md", "sh")
     run_script(script, tmp_path, LACUNA_CONFIG=str(cluster.publisher_config))
     versions = listing(cluster, "log", "ticks")[::-1]
-    counts = [(24000, 0), (23999, 1), (23997, 3), (23997, 4), (23997, 0)]
+    counts = [(24000, 0), (23999, 1), (23997, 3), (23997, 3), (23997, 4), (23997, 0)]
     assert [(version["rows"], version["marked_rows"]) for version in versions] == counts

@@ -32,7 +32,7 @@ def test_a_compaction_keeps_the_order_of_a_channel_whose_types_alternate(shared_
     assert in_order(shared_cluster, "sizes") == list(range(14))
 
 
-def test_a_replacement_takes_its_namesakes_place_inside_a_merged_file(make_cluster, tmp_path):
+def test_a_replacement_takes_its_place_inside_a_merged_file(make_cluster, tmp_path):
     cluster = make_cluster(origin_settings={"merge": False})
     lake = tmp_path / "lake"
     cluster.publish("t", write(lake / "day=1/z.parquet", x=[-1]), "--base", lake)
@@ -42,5 +42,5 @@ def test_a_replacement_takes_its_namesakes_place_inside_a_merged_file(make_clust
     cluster.run("merge", "t")
     assert len(names(cluster, "t")) == 2
     write(in_turn[2], x=[99])
-    cluster.publish("t", lake / "day=2", "--base", lake, "--replace", "day=2/")
+    cluster.publish("t", lake / "day=2", "--base", lake, "--replace", "day=2/a-02.parquet")
     assert in_order(cluster, "t") == [-1, 0, 1, 99, *range(3, MERGED_AT)]

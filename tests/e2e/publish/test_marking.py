@@ -105,7 +105,7 @@ def test_an_export_has_no_marked_row(cluster, table, tmp_path, flags):
     cluster.run("export", table, tmp_path / "out")
     assert pq.read_table(tmp_path / "out").to_pydict() == {"x": without(3, 25)}
     assert not list((tmp_path / "out").glob(".*"))
-    assert "rows_in_doubt" in refusal(cluster, "publish", f"{table}2", tmp_path / "out")
+    assert "name_in_use" in refusal(cluster, "publish", f"{table}2", tmp_path / "out")
 
 
 def test_a_restore_keeps_the_marks(cluster, table, make_cluster, tmp_path):

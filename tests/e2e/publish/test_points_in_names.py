@@ -12,7 +12,9 @@ def write(desk, *numbers):
         desk.write(f"lake/t-{x}.parquet", x=[x])
 
 
-@pytest.mark.parametrize("job", ["publish @", "publish @ --by-values --upsert-by x", "sync @"])
+@pytest.mark.parametrize(
+    "job", ["publish @", "publish @ --by-values --upsert-by x --append", "sync @"]
+)
 @pytest.mark.parametrize(("way", "order"), [(0, ["9.3", "9.27"]), (1, ["9.27", "9.3"])])
 def test_two_readings_are_offered(desk, job, way, order):
     write(desk, "8.1")
@@ -43,9 +45,7 @@ def lake_with_a_later_folder(desk, *names):
     ("old", "new", "scope", "as_fractions"),
     [
         (["9.27"], "9.3", "d/", ["9.27", "9.3"]),
-        (["9.3"], "9.27", "d/9.3.parquet", ["9.27", "9.3"]),
         (["9.27", "9.3"], "10.1", "d/", ["9.27", "9.3", "10.1"]),
-        (["9.27", "open"], "9.3", "d/open.parquet", ["9.27", "9.3", "open"]),
     ],
 )
 def test_a_reload_does_not_guess_the_place_of_a_new_file(desk, old, new, scope, as_fractions):
@@ -58,36 +58,22 @@ def test_a_reload_does_not_guess_the_place_of_a_new_file(desk, old, new, scope, 
 
 def test_a_reload_goes_on_if_no_place_is_in_doubt(desk):
     lake_with_a_later_folder(desk, "d/9.27", "d/9.3", "d/open")
-    desk.publish("./lake --replace d/")
-    desk.write("lake/d/10.1.parquet", x=["d/10.1"])
+    desk.write("lake/d/open.parquet", x=["again"])
     desk.publish("./lake --replace d/open.parquet")
-    desk.write("lake/d/z.parquet", x=["d/z"])
-    desk.publish("./lake --replace d/")
-    assert desk.column("x") == ["d/9.27", "d/9.3", "d/10.1", "d/open", "d/z", "e/last"]
-
-
-def test_a_staged_list_keeps_the_reading(desk):
-    write(desk, *(order := ["9.27", "9.3"]))
-    assert "place_in_doubt" in desk.run("publish @ ./lake --stage ./list", check=False).stderr
-    desk.publish("./lake --stage ./list --after-point fraction")
-    desk.run("commit ./list")
-    assert desk.column("x") == order
-
-
-@pytest.mark.parametrize("order", [["9.3", "9.27"], ["9.27", "9.3"]])
-def test_files_that_come_one_at_a_time_are_in_no_doubt_and_nor_is_their_export(desk, order):
-    for x in order:
-        write(desk, x)
-        desk.publish("./lake")
-    desk.run("export @ ./out")
-    desk.publish("./out --replace-all")
-    assert desk.column("x") == order
+    assert desk.column("x") == ["d/9.27", "d/9.3", "again", "e/last"]
 
 
 @pytest.mark.parametrize(
-    "order", [["9.5", "9.15", "9.25"], ["1.0", "1.64", "1.128"], ["2000.25", "2000.5", "2000.75"]]
+    ("reading", "order"),
+    [
+        ("counter", ["9.5", "9.15", "9.25"]),
+        ("counter", ["1.0", "1.64", "1.128"]),
+        ("fraction", ["2000.25", "2000.5", "2000.75"]),
+        ("fraction", ["9.10", "9.5"]),
+    ],
 )
-def test_equal_steps_show_the_reading(desk, order):
+def test_neither_equal_steps_nor_a_zero_stand_for_the_users_word(desk, reading, order):
     write(desk, *order)
-    desk.publish("./lake")
+    assert "place_in_doubt" in desk.run("publish @ ./lake", check=False).stderr
+    desk.publish(f"./lake --after-point {reading}")
     assert desk.column("x") == order

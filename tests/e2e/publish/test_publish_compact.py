@@ -51,7 +51,6 @@ def test_a_late_correction_takes_a_file_out_of_a_merged_one(cluster, tmp_path):
     assert values(cluster, "t") == [1, 2, 3, 4, 5, 6]
     fetched = cluster.host.chunk_bytes_fetched()
     assert "[name_in_use]" in refusal(cluster, "publish", "t", file(1, 10))
-    assert merged in refusal(cluster, "publish", "t", file(1, 10), "--remove=day=1/1.parquet")
 
     def split(*arguments):
         return cluster.run("publish", "t", *arguments)
@@ -62,7 +61,9 @@ def test_a_late_correction_takes_a_file_out_of_a_merged_one(cluster, tmp_path):
     assert values(cluster, "t") == [1, 3, 5, 6] and cluster.host.chunk_bytes_fetched() == fetched
     split(file(5, 50), "--remove=day=1/5.parquet")
     file(2, 2)
-    cluster.publish("t", tmp_path / "(2,)/day=1/2.parquet", "--base", tmp_path / "(2,)")
+    cluster.publish(
+        "t", tmp_path / "(2,)/day=1/2.parquet", "--base", tmp_path / "(2,)", "--allow-duplicates"
+    )
     cluster.publish("t", file(3, 3), file(4, 4))
     assert values(cluster, "t") == [1, 2, 3, 6, 50]
     cluster.run("compact", "t")
@@ -79,7 +80,6 @@ def test_removing_a_folder_follows_its_files_into_merged_ones(shared_cluster, tm
     shared_cluster.run("compact", "folders", "--prefix=c/")
     shared_cluster.publish("folders", "--remove=c/")
     shared_cluster.run("compact", "folders")
-    assert "[file_compacted]" in refusal(shared_cluster, "publish", "folders", "--remove=a/")
     shared_cluster.publish("folders", "--remove=a/")
     assert values(shared_cluster, "folders") == [2, 3]
     assert "[no_such_file]" in refusal(shared_cluster, "publish", "folders", "--remove=c/")

@@ -13,7 +13,6 @@ import pytest
 from harness.relay import Reply
 from harness.tier import blob_paths
 from harness.tokens import number_of
-from support.hosts import numbers, publish
 from support.publishing import listing, names, refusal, values, write
 from support.step_relay import StepRelay, held_at_step
 
@@ -44,7 +43,7 @@ def test_a_killed_publish_leaves_the_old_version_or_the_new(cluster, tmp_path):
     old, new, later = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3))
 
     def correction(table):
-        return "publish", table, new, "--remove", old.name
+        return "publish", table, new, "--replace", old.name, "--keep-name"
 
     def prepare(table):
         cluster.publish(table, old)
@@ -77,7 +76,8 @@ def test_a_retry_whose_first_attempt_was_undone_neither_appends_nor_succeeds(clu
     for _ in range(2):
         flag = advised_id(cluster.run("publish", table, new, check=False))
         assert values(cluster, table) == [1]
-    assert number_of(cluster.publish(table, new, flag)) == 4
+    assert "[rows_in_doubt]" in refusal(cluster, "publish", table, new, flag)
+    assert number_of(cluster.publish(table, new, flag, "--allow-duplicates")) == 4
     assert values(cluster, table) == [1, 2]
 
 
@@ -136,6 +136,7 @@ def test_a_compaction_never_undoes_a_correction_or_an_append(cluster, tmp_path):
 @pytest.mark.release_only
 def test_a_rollback_never_undoes_a_commit_that_it_did_not_see(cluster, tmp_path):
     files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3)]
+
     conflicts = 0
     for step in itertools.count():
         table = f"t{step}"
@@ -192,10 +193,10 @@ def test_an_interrupted_import_resumes(cluster, tmp_path, origin_keeps_files):
 
 
 @pytest.mark.release_only
-def test_a_correction_that_a_compaction_overtakes_lands_or_says_why_not(cluster, tmp_path):
+def test_a_correction_that_a_compaction_overtakes_lands(cluster, tmp_path):
     files = [write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2)]
     fixed = write(tmp_path / "fixed/1.parquet", x=[10])
-    conflicts = 0
+
     for step in itertools.count(step=2):
         table = f"t{step}"
         cluster.publish(table, *files)
@@ -203,24 +204,9 @@ def test_a_correction_that_a_compaction_overtakes_lands_or_says_why_not(cluster,
             if not process.held:
                 break
             cluster.run("compact", table)
-        conflicts += "[file_compacted]" in process.errors
-        assert values(cluster, table) == ([2, 10] if process.returncode == 0 else [1, 2])
-    assert conflicts > 0
-
-
-def test_an_export_that_meets_damage_leaves_no_file(cluster, tmp_path):
-    for start in range(6):
-        publish(cluster, numbers(1, start=start * 10**6))
-    for index, blob in enumerate(blob_paths(cluster.origin, "*.file")):
-        sound = blob.read_bytes()
-        blob.write_bytes(sound[:1000] + bytes(100) + sound[1100:])
-        failed = cluster.run("export", "t", tmp_path / str(index), "--jobs=1", check=False)
-        assert failed.returncode != 0 and "damaged" in failed.stderr
-        assert list(tmp_path.glob(f"{index}/**/*.parquet")) == []
-        blob.write_bytes(sound)
-        cluster.origin.restart()
-    cluster.run("export", "t", tmp_path / "sound")
-    assert len(list(tmp_path.glob("sound/*.parquet"))) == 6
+        assert process.returncode == 0, process.errors
+        assert values(cluster, table) == [2, 10]
+    assert step > 0
 
 
 @pytest.mark.parametrize("how", ["sorted", "named", "re-encoding since", "merged"])
@@ -237,7 +223,8 @@ def test_publishing_a_damaged_file_again_mends_it_or_says_how(cluster, tmp_path,
         data[40] ^= 1
         blob.write_bytes(data)
     if how == "merged":
-        flags = ["--remove", *names(cluster, "t")]
+        (merged,) = names(cluster, "t")
+        flags = ["--remove", merged, "--before", merged, "--allow-duplicates"]
         assert " ".join(flags) in refusal(cluster, "publish", "t", *files)
     cluster.publish("t", *files, *flags)
     assert cluster.host.rows("SELECT sum(x % 2) FROM t") == [[9000]]

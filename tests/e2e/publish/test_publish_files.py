@@ -65,7 +65,7 @@ WRITERS = {
 def check_round_trip(cluster, table, path, tmp_path):
     """Published twice, the file also has to survive a compaction and an export."""
     first = cluster.publish(table, path)
-    cluster.publish(table, shutil.copy(path, tmp_path / "again.parquet"))
+    cluster.publish(table, shutil.copy(path, tmp_path / "again.parquet"), "--allow-duplicates")
     before = cluster.host.arrow(as_text(table))
     cluster.run("compact", table)
     assert len(names(cluster, table)) == 1

@@ -108,7 +108,7 @@ def test_a_nightly_deletion_that_lost_its_token_skips_no_rows(cluster, table, fi
 @pytest.mark.parametrize("merged", [False, True])
 def test_a_span_that_is_replaced_again_keeps_no_stray_row(cluster, table, file, merged):
     cluster.publish(table, file("a", 1, 50))
-    job = ("publish", table, file("span", 51), "--delete-where=x >= 50")
+    job = ("publish", table, file("span", 51), "--delete-where=x >= 50", "--append")
     cluster.run(*job)
     if merged:
         cluster.run("compact", table)
@@ -117,7 +117,7 @@ def test_a_span_that_is_replaced_again_keeps_no_stray_row(cluster, table, file, 
     cluster.publish(table, file("stray", 99))
     if merged:
         cluster.run("compact", table)
-    assert "already_published" in refusal(cluster, *job)
+    assert "rows_in_doubt" in refusal(cluster, *job)
 
 
 @pytest.mark.parametrize("loss", ["--delete-where=x = 2", "--drop-column=y"])
@@ -127,7 +127,7 @@ def test_a_merged_file_that_replaces_itself_is_no_retry(cluster, table, file, lo
     cluster.run("compact", table)
     cluster.publish(table, loss)
     job = ("publish", table, a, "--remove=a.parquet", "--add-column=y")
-    assert "file_compacted" in refusal(cluster, *job)
+
     cluster.run(*job)
     assert cluster.host.rows(f"SELECT y FROM {table} WHERE x < 3") == [[1], [2]]
 
@@ -203,7 +203,9 @@ def test_an_append_to_a_removed_folder_undoes_no_named_commit(cluster, table, tm
     cluster.publish(table, part(3))
     assert cluster.run(*job).stdout == token
     assert values(cluster, table) == [2] * overwrites + [3]
-    cluster.publish(table, tmp_path / "1/day=5/1.parquet", "--base", tmp_path / "1")
+    cluster.publish(
+        table, tmp_path / "1/day=5/1.parquet", "--base", tmp_path / "1", "--allow-duplicates"
+    )
     assert repeated(cluster, *job) == token.strip()
 
 

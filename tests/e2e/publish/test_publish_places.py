@@ -144,8 +144,8 @@ def test_a_correction_in_a_respelt_folder_replaces_its_file(
     write(tmp_path / f"new/{second}/a.parquet", x=["new"])
     types = [f"--partition-type={name}={kind}" for name, kind in columns(cluster, table)[1:]]
     job = ("publish", table, tmp_path / "new")
-    assert f"--remove {first}/a.parquet" in refusal(cluster, *job)
-    cluster.run(*job, *types, f"--remove={first}/a.parquet")
+    assert "name_in_use" in refusal(cluster, *job)
+    cluster.run(*job, *types, f"--replace={first}/a.parquet", "--keep-name")
     assert cluster.host.rows(f"SELECT x FROM {table}") == [["new"], ["other"]]
 
 
@@ -165,46 +165,24 @@ def test_a_correction_is_known_from_another_base(cluster, table, tmp_path, first
     cluster.publish(table, write(tmp_path / "day=6/b.parquet", x=["other"]))
     write(file, x=["new"])
     name = "a.parquet" if first_alone else "day=5/a.parquet"
-    assert f"--remove {name}" in refusal(cluster, "publish", table, second)
-    cluster.publish(table, second, "--remove", name)
+    assert f"--replace {name} --keep-name" in refusal(cluster, "publish", table, second)
+    cluster.publish(table, file, "--replace", name, "--keep-name")
     write(tmp_path / "day=7/b.parquet", x=["later"])
     cluster.publish(table, tmp_path)
     assert cluster.host.rows(f"SELECT x FROM {table}") == [["new"], ["other"], ["later"]]
 
 
-@pytest.mark.parametrize("how", ["together", "in turn", "staged"])
+@pytest.mark.parametrize("how", ["together", "in turn"])
 def test_a_second_value_above_the_given_folders_is_not_lost(cluster, table, tmp_path, how):
     a, b = (write(tmp_path / f"sym={s}/raw/{s}.parquet", x=[s]).parent for s in "AB")
     job = ("publish", table, a, b)
     if how == "in turn":
         cluster.publish(table, a, "--base", a)
         job = ("publish", table, b)
-    if how == "staged":
-        cluster.publish(table, write(tmp_path / "0.parquet", x=["0"]))
-        for number, folder in enumerate((a, b)):
-            cluster.run("publish", table, folder, "--stage", tmp_path / str(number))
-        job = ("commit", tmp_path / "0", tmp_path / "1")
     assert f"`--base {tmp_path}`" in refusal(cluster, *job)
     cluster.publish(table, a, b, "--base", tmp_path, *["--replace-all"] * (how != "together"))
     cluster.publish(table, write(tmp_path / "sym=C/raw/C.parquet", x=["C"]).parent)
     assert values(cluster, table, "sym") == ["A", "B", "C"]
-
-
-@pytest.mark.parametrize("staged", [False, True])
-def test_a_job_is_asked_once_about_the_folders_of_its_runs(cluster, table, tmp_path, staged):
-    def run(number, x):
-        return write(tmp_path / f"env=prod/run={number}/out/{x}.parquet", x=[x]).parent
-
-    first = run(1, 1)
-    cluster.publish(table, first, "--base", first)
-    cluster.publish(table, run(1, 2))
-    out = run(2, 3)
-    assert f"`--base {out}` once" in refusal(cluster, "publish", table, out)
-    cluster.run("publish", table, out, "--base", out, *["--stage", tmp_path / "list"] * staged)
-    if staged:
-        cluster.run("commit", tmp_path / "list")
-    cluster.publish(table, run(3, 4))
-    assert cluster.host.rows(f"FROM {table}") == [[1], [2], [3], [4]]
 
 
 @pytest.mark.parametrize(("below", "removed"), [("hr=2/", ""), ("raw/", ""), ("hr=1/", "hr=1/")])
@@ -273,14 +251,15 @@ def test_days_whose_files_store_the_column_are_not_one_name(cluster, table, tmp_
     cluster.publish(table, tmp_path)
     for number, old in ((4, "0.parquet"), (5, "day=2/")):
         shutil.rmtree(tmp_path / f"day={number - 3}"), day(number)
-        cluster.publish(table, tmp_path, "--remove", old)
+        cluster.publish(table, tmp_path, "--remove", old, "--append")
     assert cluster.host.rows(f"SELECT x FROM {table}") == [[3], [4], [5]]
 
 
 def test_a_second_value_above_is_refused_after_a_plain_first_file(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "0.parquet", x=["0"]))
     a, b = (write(tmp_path / f"sym={s}/raw/{s}.parquet", x=[s]).parent for s in "AB")
-    cluster.publish(table, a)
+    assert "bad_partition" in refusal(cluster, "publish", table, a)
+    cluster.publish(table, a, "--base", a)
     assert "bad_partition" in refusal(cluster, "publish", table, b)
 
 
@@ -301,8 +280,8 @@ def test_a_changed_file_is_known_from_another_base(
     write(tmp_path / f"{lake}/{folder}/a.parquet", x=[1, 2], day=[1, 1])
     job = ("publish", table, *given(lake, not wide_first))
     name = f"{folder}/a.parquet" if wide_first else "a.parquet"
-    assert f"--remove {name}" in refusal(cluster, *job)
-    cluster.run(*job, "--remove", name)
+    assert f"--replace {name} --keep-name" in refusal(cluster, *job)
+    cluster.run(*job, "--replace", name, "--keep-name")
     assert cluster.host.rows(f"SELECT x FROM {table}") == [[1], [2], [3]]
 
 
@@ -320,12 +299,12 @@ def test_a_folder_above_the_given_one_is_taken_or_refused(cluster, table, tmp_pa
     cluster.publish(table, folder, "--base", base)
     write(folder / "2.parquet", x=[2])
     for flags in ([], ["--replace-all"] * (not is_column)):
-        cluster.publish(table, folder, *flags)
+        cluster.publish(table, folder, *flags, *["--base", base] * (not is_column))
         assert cluster.host.rows(f"FROM {table}") == [[x] + ["A"] * is_column for x in (1, 2)]
 
 
 def test_names_with_fractions_go_in_the_order_of_their_numbers(shared_cluster, tmp_path):
     for x in (9, 9.25, 9.5):
         write(tmp_path / f"lake/t-{x}.parquet", x=[float(x)])
-    shared_cluster.publish("fractions", tmp_path / "lake")
+    shared_cluster.publish("fractions", tmp_path / "lake", "--after-point=fraction")
     assert shared_cluster.host.rows("FROM fractions") == [[9], [9.25], [9.5]]

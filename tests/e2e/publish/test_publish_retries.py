@@ -26,7 +26,7 @@ def test_a_retry_from_another_machine_brings_no_removed_file_back(cluster, tmp_p
     for _ in range(2):
         message = refusal(cluster, "publish", "t", new, elsewhere())
         assert "[retry_undone]" in message
-    cluster.publish("t", new, "--id", re.search(r"`--id (\w+)`", message)[1])
+    cluster.publish("t", new, "--id", re.search(r"`--id (\w+)`", message)[1], "--allow-duplicates")
     assert values(cluster, "t") == [1, 2]
 
 
@@ -36,7 +36,7 @@ def test_a_retry_from_another_machine_settles_the_first_run(cluster, tmp_path, e
     kill_once_committed(cluster, "publish", "t", new, elsewhere())
     assert number_of(cluster.publish("t", new, elsewhere())) == 2
     cluster.publish("t", "--remove", new.name)
-    assert number_of(cluster.publish("t", new, elsewhere())) == 4
+    assert number_of(cluster.publish("t", new, "--allow-duplicates", elsewhere())) == 4
 
 
 def test_a_rollback_retried_from_another_machine_loses_no_append(cluster, tmp_path, elsewhere):
@@ -53,17 +53,17 @@ def test_a_command_that_printed_its_token_can_be_repeated_anywhere(cluster, tmp_
     base, new = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2))
     cluster.publish("t", base)
     for _ in range(6):
-        cluster.publish("t", new, elsewhere())
+        cluster.publish("t", new, "--allow-duplicates", elsewhere())
         assert values(cluster, "t") == [1, 2]
         cluster.publish("t", "--remove", new.name, elsewhere())
     assert len(listing(cluster, "log", "t", "--all")) == 13
 
 
-@pytest.mark.parametrize("removal", ["--remove=d=2/a.parquet", "--delete-where=x IN (3, 30)"])
+@pytest.mark.parametrize("removal", ["--remove=d=2/a.parquet", "--replace-where=x IN (3, 30, 31)"])
 def test_a_named_retry_of_a_merged_correction_brings_no_row_back(cluster, tmp_path, removal):
     for x, name in enumerate(("d=1/a", "d=1/b", "d=2/a", "d=2/b"), 1):
         write(tmp_path / f"lake/{name}.parquet", x=[x])
-    cluster.publish("t", tmp_path / "lake")
+    cluster.publish("t", tmp_path / "lake", *["--by-values"] * ("where" in removal))
     job = ("t", write(tmp_path / "fix/d=2/a.parquet", x=[30, 31]).parents[1], removal, "--id=fix")
     token = cluster.publish(*job)
     cluster.run("compact", "t")
@@ -74,12 +74,12 @@ def test_a_named_retry_of_a_merged_correction_brings_no_row_back(cluster, tmp_pa
 @pytest.mark.parametrize("named", [False, True])
 def test_a_guarded_correction_can_be_retried_once_its_basis_has_expired(cluster, tmp_path, named):
     cluster.publish("t", write(tmp_path / "a.parquet", x=[1]))
-    flags = ("--remove=a.parquet", "--based-on=1")
+    flags = ("--replace=a.parquet", "--based-on=1", "--keep-name")
     job = ("publish", "t", write(tmp_path / "b.parquet", x=[2]), *flags, *["--id=fix"] * named)
     lose_token(cluster, *job)
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
     assert number_of(cluster.run(*job).stdout) == 2
-    other = ("publish", "t", write(tmp_path / "b.parquet", x=[3]), "--remove=b.parquet", flags[1])
+    other = ("publish", "t", write(tmp_path / "b.parquet", x=[3]), *flags)
     for more in ([], ["--stage", tmp_path / "list"], ["--id=other"]):
         assert "has expired" in refusal(cluster, *other, *more, code=4)
     assert values(cluster, "t") == [2]
@@ -131,7 +131,7 @@ def test_a_late_retry_does_not_put_a_file_back_beside_its_correction(shared_clus
     first, wrong, right = (write(tmp_path / f"{x}.parquet", x=[x]) for x in (1, 2, 3))
     shared_cluster.publish("late", first)
     lose_token(shared_cluster, "publish", "late", wrong)
-    shared_cluster.publish("late", right, "--replace", wrong.name)
+    shared_cluster.publish("late", right, "--replace", wrong.name, "--keep-name")
     shared_cluster.run("expire", "late", "--older-than=0", "--keep-last=1")
     assert "[retry_undone]" in refusal(shared_cluster, "publish", "late", wrong)
     assert values(shared_cluster, "late") == [1, 3]
@@ -139,7 +139,7 @@ def test_a_late_retry_does_not_put_a_file_back_beside_its_correction(shared_clus
 
 @pytest.mark.parametrize("removal", ["d=1/", "d=1/a.parquet"])
 @pytest.mark.parametrize("since", ["d=9", "d=1", "back"])
-@pytest.mark.parametrize("flag", ["--append", "--replace=d=2/a.parquet"])
+@pytest.mark.parametrize("flag", ["--append", "--growing=d=3/a.parquet"])
 def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
     shared_cluster, tmp_path, removal, since, flag
 ):
@@ -151,10 +151,10 @@ def test_a_windows_retry_counts_unless_its_old_day_has_come_back(
     write(lake / "d=1/a.parquet", x=[1]), write(lake / "d=2/a.parquet", x=[2])
     cluster.publish(table, lake)
     write(lake / "d=3/a.parquet", x=[3])
-    step = ["publish", table, lake, flag, "--remove", removal]
+    step = ["publish", table, lake, "--append", *{flag} - {"--append"}, "--remove", removal]
     lose_token(cluster, *step)
     if since == "back":  # The very file comes back.
-        cluster.publish(table, lake / "d=1/a.parquet", "--base", lake)
+        cluster.publish(table, lake / "d=1/a.parquet", "--base", lake, "--allow-duplicates")
     else:
         cluster.publish(table, write(tmp_path / "other" / since / "a.parquet", x=[9]).parents[1])
     if since == "d=9":

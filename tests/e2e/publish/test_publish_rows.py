@@ -76,15 +76,15 @@ def test_hidden_parquet_files_get_a_note_and_other_hidden_files_do_not(cluster, 
 def test_a_file_and_then_its_folder(cluster, table, tmp_path):
     first, second = (write(tmp_path / f"sym=A/{x}.parquet", x=[x]) for x in (1, 2))
     cluster.publish(table, first, "--base", tmp_path)
-    token = cluster.publish(table, second)
+    cluster.publish(table, second)
     assert listing(cluster, "publish", table, tmp_path, "--dry-run")["files_new"] == 0
     done = cluster.run("publish", table, tmp_path)
-    assert done.stdout.strip() == token and "same bytes as '2.parquet'" in done.stderr
+    assert values(cluster, table) == [1, 2] and "under another name" in done.stderr
     cluster.run("compact", table)
     write(tmp_path / "sym=A/3.parquet", x=[3])
     cluster.publish(table, tmp_path)
     assert values(cluster, table) == [1, 2, 3]
-    cluster.publish(table, tmp_path, "--allow-duplicates")
+    cluster.publish(table, second, "--base", tmp_path, "--allow-duplicates")
     assert values(cluster, table) == [1, 2, 2, 3]
     cluster.run("check", table)
 
@@ -96,7 +96,7 @@ def test_a_latest_link_yields_to_what_it_points_at(cluster, table, tmp_path):
     (tmp_path / "current").symlink_to("day=2")
     (tmp_path / "latest.parquet").symlink_to("z.parquet")
     for flags in ([], ["--replace-all", "--id=again"], ["--replace-all", "--id=again"]):
-        cluster.publish(table, tmp_path, *flags)
+        cluster.publish(table, tmp_path, "--copies=skip", *flags)
         assert names(cluster, table) == ["day=1/p.parquet", "day=2/p.parquet", "z.parquet"]
 
 
@@ -113,13 +113,16 @@ def test_equal_bytes_in_different_partitions_are_different_data(cluster, table, 
     assert values(cluster, table) == [1] * 4
 
 
-def test_a_file_from_elsewhere_stands_for_one_partition_only(cluster, table, tmp_path):
+def test_a_file_from_elsewhere_may_be_that_of_any_partition(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "p.parquet", x=[1]))
     for sym in "ABC":
         write(tmp_path / f"lake/sym={sym}/p.parquet", x=[1])
-    for _ in range(2):
-        cluster.publish(table, tmp_path / "lake")
-        assert values(cluster, table) == [1] * 3
+    assert "rows_in_doubt" in refusal(cluster, "publish", table, tmp_path / "lake")
+    cluster.publish(
+        table, tmp_path / "lake", "--remove=p.parquet", "--append", "--allow-duplicates"
+    )
+    cluster.publish(table, tmp_path / "lake")
+    assert values(cluster, table, "sym") == ["A", "B", "C"]
 
 
 def test_hours_with_no_rows_all_go_in(cluster, table, tmp_path):
@@ -134,11 +137,11 @@ def test_a_removed_file_can_come_back_and_a_file_can_be_renamed(cluster, table, 
     file = write(tmp_path / "a.parquet", x=[1])
     copy = shutil.copy(file, tmp_path / "b.parquet")
     cluster.publish(table, file, write(tmp_path / "other.parquet", x=[2]))
-    cluster.publish(table, copy, "--remove", "a.parquet")
+    cluster.publish(table, copy, "--remove=a.parquet", "--before=a.parquet", "--allow-duplicates")
     assert names(cluster, table) == ["b.parquet", "other.parquet"]
     cluster.run("compact", table)
     cluster.publish(table, "--remove", "b.parquet")
-    cluster.publish(table, file)
+    cluster.publish(table, file, "--replace", file.name)
     assert values(cluster, table) == [1, 2]
 
 
@@ -150,40 +153,11 @@ def test_a_correction_that_has_another_files_bytes_must_be_asked_for(cluster, ta
     assert values(cluster, table) == [1, 1]
 
 
-def test_an_hourly_job_replayed_after_resorts(cluster, table, tmp_path):
-    hours = [write(tmp_path / f"{x}.parquet", x=[x, x + 10]) for x in (1, 2)]
-
-    def resort(**outputs):
-        files = [write(tmp_path / f"out/{name}.parquet", x=x) for name, x in outputs.items()]
-        removals = [f"--remove={name}" for name in names(cluster, table)]
-        basis = listing(cluster, "log", table)[0]["token"]
-        cluster.publish(table, *files, *removals, "--based-on", basis)
-
-    def replay():
-        done = cluster.run("publish", table, *hours)
-        assert values(cluster, table) == [1, 2, 11, 12]
-        return done.stderr
-
-    cluster.publish(table, *hours)
-    cluster.run("compact", table)
-    resort(low=[1, 2], high=[11, 12])
-    assert "whose rows are now in" in replay()
-    cluster.run("compact", table)
-    replay()
-    resort(**{"1": [12, 11], "rest": [2, 1]})
-    replay()
-    cluster.publish(table, "--remove=1.parquet")
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, *hours)
-    assert values(cluster, table) == [1, 2]
-    cluster.publish(table, "--remove=rest.parquet")
-    assert replay() == "lacuna: resuming: 2 of 2 files are on the origins already\n"
-
-
 def test_a_rollback_forgets_what_came_after(cluster, table, tmp_path):
     first = cluster.publish(table, write(tmp_path / "a.parquet", x=[1]))
     cluster.publish(table, write(tmp_path / "b.parquet", x=[2]))
     cluster.run("rollback", table, first)
-    cluster.publish(table, write(tmp_path / "c.parquet", x=[2]))
+    cluster.publish(table, write(tmp_path / "c.parquet", x=[2]), "--allow-duplicates")
     assert values(cluster, table) == [1, 2]
 
 
@@ -191,7 +165,9 @@ def test_staged_lists_that_overlap(cluster, table, tmp_path):
     file = write(tmp_path / "lake/a/1.parquet", x=[1])
     cluster.run("publish", table, file, "--stage", tmp_path / "one")
     cluster.run("publish", table, tmp_path / "lake", "--stage", tmp_path / "all")
-    cluster.publish(table, "--staged", tmp_path / "one", "--staged", tmp_path / "all")
+    cluster.publish(
+        table, "--staged", tmp_path / "one", "--staged", tmp_path / "all", "--copies=skip"
+    )
     assert values(cluster, table) == [1]
 
 
@@ -208,29 +184,16 @@ def test_resorts_there_and_back_lose_nothing(cluster, table, tmp_path, names_of)
     files = [write(tmp_path / f"{name}.parquet", x=x) for name, x in hours.items()]
     cluster.publish(table, *files)
     for outputs in (ordered, hours, ordered, hours):
-        removals = [f"--remove={name}" for name in names(cluster, table)]
-        resort_into(cluster, table, tmp_path, outputs, *removals)
+        resort_into(cluster, table, tmp_path, outputs, "--replace-all")
         assert values(cluster, table) == [1, 2, 3, 4]
-    cluster.publish(table, "--remove=a.parquet")
+    assert "outside_scope" in refusal(cluster, "publish", table, "--remove=a.parquet")
     cluster.publish(table, files[0])
     assert values(cluster, table) == [1, 2, 3, 4]
 
 
-def test_one_output_of_a_resort_is_sorted_back(cluster, table, tmp_path):
-    first = write(tmp_path / "a.parquet", x=[3, 1])
-    cluster.publish(table, first, write(tmp_path / "b.parquet", x=[4, 2]))
-    outputs = {"s": [1, 3], "t": [2, 4]}  # Their bounds don't tell which has the first file's rows.
-    resort_into(cluster, table, tmp_path, outputs, "--remove=a.parquet", "--remove=b.parquet")
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, first, "--remove=s.parquet")
-    resort_into(cluster, table, tmp_path, {"a": [3, 1]}, "--remove=s.parquet")
-    assert values(cluster, table) == [1, 2, 3, 4]
-
-
-def test_a_resort_keeps_equal_outputs_but_not_a_link_to_one(cluster, table, tmp_path):
+def test_a_resort_keeps_equal_outputs(cluster, table, tmp_path):
     cluster.publish(table, write(tmp_path / "a.parquet", x=[1, 1]))
-    (tmp_path / "latest.parquet").symlink_to("out/t.parquet")
-    flags = tmp_path / "latest.parquet", "--remove=a.parquet"
-    resort_into(cluster, table, tmp_path, {"s": [1], "t": [1]}, *flags)
+    resort_into(cluster, table, tmp_path, {"s": [1], "t": [1]}, "--replace-all")
     assert values(cluster, table) == [1, 1]
 
 
@@ -240,7 +203,8 @@ def test_an_hourly_job_replayed_after_a_resort_of_the_whole_table(cluster, table
     cluster.run("compact", table)
     for rows in ([1, 2, 11, 12], [12, 11, 2, 1]):
         resort_into(cluster, table, tmp_path, {"all": rows}, "--replace-all")
-        cluster.publish(table, *hours)
+        assert "rows_in_doubt" in refusal(cluster, "publish", table, *hours)
+        cluster.publish(table, *hours, "--append")
         assert values(cluster, table) == [1, 2, 11, 12]
 
 
@@ -263,7 +227,7 @@ def test_a_sync_ends_what_a_resort_stood_for(cluster, table, tmp_path):
     resort_into(cluster, table, tmp_path, {"a": [1], "b": [2, 3]}, "--replace-all")
     cluster.run("sync", table, lake, "--take-over")
     cluster.publish(table, "--remove=b.parquet")
-    cluster.publish(table, hours[1])
+    cluster.publish(table, hours[1], "--replace=b.parquet")
     assert values(cluster, table) == [1, 2, 3]
 
 
@@ -283,7 +247,7 @@ def test_an_hour_that_lost_all_its_rows_does_not_come_back(cluster, table, tmp_p
 
     write(lake / "3.parquet", x=[30])
     shutil.copy(hours[0], lake / "copy.parquet")
-    assert "leaving out" in cluster.run("publish", table, lake).stderr
+    assert "leaving out" in cluster.run("publish", table, lake, "--copies=skip").stderr
     assert values(cluster, table) == [*left, 30]
 
     cluster.publish(table, hours[0], "--allow-duplicates")
@@ -291,7 +255,7 @@ def test_an_hour_that_lost_all_its_rows_does_not_come_back(cluster, table, tmp_p
     assert cluster.run("check", table).returncode == 0
     if how != "re-sorted":  # There the other output, whose bounds it overlaps, still stands for it.
         cluster.publish(table, "--remove=1.parquet")
-        cluster.publish(table, hours[0])
+        cluster.publish(table, hours[0], "--replace=1.parquet")
         assert values(cluster, table) == sorted([*left, 1, 11, 30])
 
 
@@ -302,28 +266,3 @@ def test_a_merged_file_that_lost_rows_is_replaced_with_itself(cluster, table, tm
     cluster.publish(table, "--delete-where", "x = 11")
     cluster.publish(table, hours[0], "--remove=1.parquet")
     assert values(cluster, table) == [1, 2, 11, 12]
-
-
-@pytest.mark.parametrize("how", ["all", "by name", "merged"])
-def test_an_hour_returns_once_all_outputs_of_its_rewrite_are_removed(cluster, table, tmp_path, how):
-    hours = [write(tmp_path / f"{x}.parquet", x=[x + 2, x + 1]) for x in (0, 10)]
-    cluster.publish(table, *hours)
-    if how == "merged":
-        cluster.run("compact", table)
-    by_name = [*(f"--remove={hour.name}" for hour in hours)]
-    flags = ["--replace-all"] if how == "all" else by_name
-    resort_into(cluster, table, tmp_path, {"p": [1, 2], "q": [11, 12]}, *flags)
-    cluster.publish(table, "--remove=p.parquet")
-    assert "rows_in_doubt" in refusal(cluster, "publish", table, hours[0])
-    cluster.publish(table, *hours, "--replace=q.parquet")
-    assert values(cluster, table) == [1, 2, 11, 12]
-
-
-def test_a_file_that_a_resort_left_alone_stands_for_no_other(cluster, table, tmp_path):
-    hours = [write(tmp_path / f"{name}.parquet", x=x) for name, x in (("a", [1]), ("b", [3, 2]))]
-    cluster.publish(table, *hours)
-    cluster.run("compact", table)
-    resort_into(cluster, table, tmp_path, {"a": [1], "s": [2, 3]}, "--replace-all")
-    cluster.publish(table, "--remove=s.parquet")
-    cluster.publish(table, hours[1])
-    assert values(cluster, table) == [1, 2, 3]

@@ -52,7 +52,7 @@ def test_append_remove_and_replace_all(cluster, table, file):
 def test_mistakes_change_nothing(cluster, table, file, tmp_path):
     a = file("a", 1)
     cluster.publish(table, a)
-    assert "--remove a.parquet" in refusal(cluster, "publish", table, file("a", 2))
+    assert "--replace a.parquet" in refusal(cluster, "publish", table, file("a", 2))
     assert "typo" in refusal(cluster, "publish", table, file("b", 2), "--remove", "typo")
     assert "typo" in refusal(cluster, "publish", table, a, "--remove", "typo")
     assert "both be named" in refusal(cluster, "publish", table, file("b", 2), file("b", 3))
@@ -81,7 +81,7 @@ def test_a_repeat_never_appends_twice(cluster, table, file):
 
 def test_a_repeated_correction_is_harmless(cluster, table, file):
     cluster.publish(table, file("old", 1))
-    correction = (file("new", 2), "--remove", "old.parquet")
+    correction = (file("new", 2), "--remove", "old.parquet", "--append")
     cluster.publish(table, *correction)
     head = cluster.publish(table, file("later", 3))
     assert cluster.publish(table, *correction) == head
@@ -91,12 +91,12 @@ def test_a_removed_file_can_be_published_again(cluster, table, file):
     a = file("a", 1)
     cluster.publish(table, a, file("b", 2))
     cluster.publish(table, "--remove", "a.parquet")
-    cluster.publish(table, a)
+    cluster.publish(table, a, "--allow-duplicates")
     assert values(cluster, table) == [1, 2]
     cluster.run("compact", table)
     cluster.publish(table, "--remove", *names(cluster, table))
     assert values(cluster, table) == []
-    cluster.publish(table, a)
+    cluster.publish(table, a, "--replace=a.parquet")
     assert values(cluster, table) == [1]
 
 
@@ -117,8 +117,14 @@ def test_a_resort_is_conditional_on_what_it_read(cluster, table, file, tmp_path)
     read = cluster.publish(table, file("a", 2, 1), file("b", 4, 3), file("c", 9))
     old = tmp_path / "old.txt"
     old.write_text(cluster.run("files", table, "--names", "--where", "x BETWEEN 2 AND 3").stdout)
-    resort = ("publish", table, file("sorted", 1, 2, 3, 4), "--remove-list", old)
-
+    resort = (
+        "publish",
+        table,
+        file("sorted", 1, 2, 3, 4),
+        "--remove-list",
+        old,
+        "--before=a.parquet",
+    )
     cluster.publish(table, file("b", 40), "--remove", "b.parquet")
     assert "has replaced that file" in refusal(cluster, *resort, "--based-on", read)
     assert "have changed" in refusal(

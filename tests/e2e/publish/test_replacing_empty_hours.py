@@ -17,8 +17,8 @@ def test_a_day_with_an_empty_hour_is_replaced(cluster, tmp_path, later, is_compa
     cluster.publish("t", day(1, []))
     if is_compacted:
         cluster.run("compact", "t")
-    token = cluster.publish("t", day(5, later), "--delete-where=d = 1")
-    assert cluster.publish("t", tmp_path / "in", "--delete-where=d = 1") == token
+    token = cluster.publish("t", day(5, later), "--replace-where=d = 1", "--by-values")
+    assert cluster.publish("t", tmp_path / "in", "--replace-where=d = 1", "--by-values") == token
     assert values(cluster, "t") == [5, *later]
     assert names(cluster, "t") == ["d=1/08.parquet", "d=1/09.parquet"]
 
@@ -26,7 +26,9 @@ def test_a_day_with_an_empty_hour_is_replaced(cluster, tmp_path, later, is_compa
 def test_a_used_list_of_an_empty_file_deletes_no_later_row(cluster, tmp_path):
     cluster.publish("t", write(tmp_path / "1.parquet", x=[1]))
     empty = write(tmp_path / "2.parquet", x=pa.array([], pa.int64()))
-    cluster.run("publish", "t", empty, "--delete-where=x < 5", "--stage", tmp_path / "list")
+    cluster.run(
+        "publish", "t", empty, "--delete-where=x < 5", "--append", "--stage", tmp_path / "list"
+    )
     cluster.run("commit", tmp_path / "list")
     cluster.publish("t", write(tmp_path / "3.parquet", x=[3]))
     assert "[table_changed]" in refusal(cluster, "commit", tmp_path / "list")
@@ -42,7 +44,12 @@ def test_a_day_whose_empty_hour_was_merged_with_another_day_is_replaced(
         write(tmp_path / f"lake/{name}.parquet", x=pa.array(days, pa.int64()))
     cluster.publish("t", tmp_path / "lake")
     cluster.run("compact", "t", *flags)
-    job = ("t", write(tmp_path / "b.parquet", x=[day, day]), f"--delete-where=x = {day}")
+    job = (
+        "t",
+        write(tmp_path / "b.parquet", x=[day, day]),
+        f"--delete-where=x = {day}",
+        "--append",
+    )
     assert cluster.publish(*job) == cluster.publish(*job)
     assert values(cluster, "t") == [1] * (day - 1) + [day, day, 3, 4]
     corrected = write(tmp_path / "c.parquet", x=[30])

@@ -3,7 +3,7 @@
 from support.desk import desk as desk
 from support.step_relay import held_at_step
 
-JOB = "publish @ ./out --replace old.parquet"
+JOB = "publish @ ./out --replace old.parquet --keep-name"
 DURING_THE_REPLY = 1
 
 

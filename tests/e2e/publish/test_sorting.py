@@ -76,7 +76,8 @@ def test_the_table_remembers_its_order(cluster, table, tmp_path):
     ]
 
     assert cluster.publish(table, *files[:2]) == token
-    assert cluster.publish(table, save(tmp_path / "copy.parquet", hours[0])) == token
+    copy = save(tmp_path / "copy.parquet", hours[0])
+    assert "same bytes as '0.parquet'" in refusal(cluster, "publish", table, copy)
     assert "name_in_use" in refusal(
         cluster, "publish", table, save(tmp_path / "x/0.parquet", hours[2])
     )
@@ -258,9 +259,7 @@ def test_hours_can_be_corrected_after_a_nightly_resort(cluster, table, tmp_path)
     cluster.publish(table, files[1], *base, "--remove=day=1/1.parquet")
     assert_rows(cluster, table, *hours)
     cluster.run("compact", table, "--sort-by=px")
-    cluster.publish(
-        table, "--remove=day=1/2.parquet", "--remove=day=1/3.parquet"
-    )
+    cluster.publish(table, "--remove=day=1/2.parquet", "--remove=day=1/3.parquet")
     assert_rows(cluster, table, hours[0], hours[1], hours[4])
     cluster.run("check", table)
     cluster.run("export", table, tmp_path / "out")
@@ -301,11 +300,11 @@ def test_an_hour_is_corrected_by_its_condition(cluster, table, tmp_path, compact
         cluster.run("compact", table, *compaction)
     hours[1] = ticks(1, seed=1)
     fixed = save(tmp_path / "1.parquet", hours[1])
-    command = (table, fixed, "--delete-where=hour(ts) = 1 OR n = 0")
+    command = (table, fixed, "--delete-where=hour(ts) = 1 OR n = 0", "--append")
     assert cluster.publish(*command) == cluster.publish(*command)
     hours[0] = hours[0].slice(1)
     assert_rows(cluster, table, *hours)
-    assert "published already" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
+    assert "place_in_doubt" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
     cluster.run("compact", table)
     cluster.publish(table, "--remove=0.parquet")
     assert_rows(cluster, table, *hours[1:])

@@ -17,7 +17,9 @@ from support.desk import desk as desk
 def test_an_upsert_makes_no_value_null_unasked(desk, given, flags):
     desk.publish(desk.write("a.parquet", id=[1], q=[{"bid": 1, "ask": 2}], px=[1]))
     desk.write("f.parquet", id=[1], **given)
-    desk.refused(command := f"publish @ ./f.parquet --by-values --upsert-by id {flags}", "columns_changed")
+    desk.refused(
+        command := f"publish @ ./f.parquet --by-values --upsert-by id {flags}", "columns_changed"
+    )
     desk.run(f"{command} --allow-column-changes")
     assert desk.column("q.bid") == [9]
 
@@ -25,17 +27,17 @@ def test_an_upsert_makes_no_value_null_unasked(desk, given, flags):
 def test_a_named_upsert_brings_a_column_that_is_started_again(desk):
     desk.publish(f"{desk.write('a.parquet', id=[1], w=[0])} --drop-column w")
     desk.publish(f"{desk.write('f.parquet', id=[1], w=[7])} --by-values --upsert-by id")
-    desk.publish("./f.parquet --by-values --upsert-by id --add-column w")
+    desk.publish("./f.parquet --by-values --upsert-by id --add-column w --reapply")
     assert desk.rows() == [(1, 7)]
 
 
 def test_check_finds_a_key_whose_old_row_has_come_back(desk):
     desk.publish(desk.write("a.parquet", id=[1, 2], px=[1, 2]))
     desk.publish(f"{desk.write('f.parquet', id=[1], px=[9])} --by-values --upsert-by id")
-    desk.publish("./a.parquet --replace a.parquet --allow-duplicates")
+    desk.publish("./a.parquet --remove a.parquet --append --allow-duplicates")
     found = desk.run("check @", check=False)
     assert found.returncode == 1 and "several rows with id = 1" in found.stdout
-    desk.publish("./f.parquet --by-values --upsert-by id --allow-duplicates")
+    desk.publish("./f.parquet --upsert-by id --allow-duplicates --reapply")
     desk.run("check @")
     assert desk.rows() == [(1, 9), (2, 2)]
 
@@ -70,7 +72,7 @@ def reverse_export(desk, flags=""):
     desk.run("export @ ./out")
     (path,) = (desk.folder / "out").iterdir()
     pq.write_table(pq.read_table(path).sort_by([("id", "descending")]), path, row_group_size=2)
-    desk.publish(f"{path} --replace {path.name} --based-on {desk.token()} {flags}")
+    desk.publish(f"{path} --replace-all --based-on {desk.token()} {flags}")
     return path.name
 
 

@@ -73,7 +73,7 @@ def test_a_removal_takes_only_what_the_first_attempt_saw(shared_cluster, tmp_pat
             fixed = write(tmp_path / "old.parquet", x=[7])
             shared_cluster.publish(table, fixed, "--remove=old.parquet")
 
-    arguments = table, working.parent, "--remove=old.parquet"
+    arguments = table, working.parent, "--remove=old.parquet", "--append"
     code, said = rename_once_listed(shared_cluster, working, *arguments, meanwhile=correct)
     assert (code != 0, "file_replaced" in said) == (corrected, corrected), said
     assert values(shared_cluster, table) == [7 if corrected else 2]

@@ -5,7 +5,7 @@ import shutil
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
 
-from support.publishing import names, refusal, write
+from support.publishing import refusal, write
 
 DAYS_A_FOLDER = 4  # A compaction merges only files of one folder.
 
@@ -107,19 +107,18 @@ class LakeJob:
 
     def correct(self, number):
         removal = self.removal(number, self.draw.choice(["remove", "replace"]))
+        name = self.state.days[number].name
         revision = self.revisions = self.revisions + 1
         self.become(self.state.having(number, Day(revision, self.state.name_of(number))))
         self.log.append(f"(day {number} changes in the folder)")
         assert "name_in_use" in refusal(self.cluster, "publish", self.table, self.lake)
-        files = self.draw.choice([[self.lake], self.named(number)])
-        basis = self.basis()
-        # Nothing shows the folder to be a job's, so its gone files may be a rewrite's outputs.
-        may_be_outputs = basis and self.state.held == [number] and len(self.state.days) > 1
-        if may_be_outputs and files == [self.lake] and removal[0].startswith("--remove"):
-            command = ("publish", self.table, *files, *removal, *basis)
-            assert "rows_in_doubt" in refusal(self.cluster, *command)
-            files = self.named(number)
-        self.publish(*files, *removal, *basis)
+        # After a rename of the column, the folder's name for the file is no longer the table's.
+        if name == self.state.name_of(number):
+            files = self.draw.choice([[self.lake], self.named(number)])
+        else:
+            files, removal = [*self.named(number), "--keep-name"], [f"--replace={name}"]
+            self.state = self.state.having(number, Day(revision, name))
+        self.publish(*files, *removal, *self.basis())
 
     def returned(self, number):
         revision = self.state.days[number].revision
@@ -136,16 +135,14 @@ class LakeJob:
         """The day that leaves is sometimes wanted back."""
         basis = self.basis()
         new = self.named(self.new_day())
-        stated = self.draw.choice([[*new], [self.lake, "--append"], [*new, "--append"]])
+        stated = self.draw.choice([[self.lake, "--append"], [*new, "--append"]])
         self.publish(*stated, *self.removal(number), *basis)
         self.take_out(number)
         if self.draw.random() < 0.5:
             self.check()
-            is_rewrite = bool(basis) and "--append" not in stated
-            if is_rewrite:  # One that sets times and values anew looks the same.
-                command = ("publish", self.table, *self.named(number))
-                assert "rows_in_doubt" in refusal(self.cluster, *command)
-            self.publish(*self.named(number), *["--allow-duplicates"] * is_rewrite)
+            command = ("publish", self.table, *self.named(number))
+            assert "rows_in_doubt" in refusal(self.cluster, *command)
+            self.publish(*self.named(number), "--allow-duplicates")
             whole = self.returned(number)
             self.state = self.state.having(number, whole)
 
@@ -160,13 +157,9 @@ class LakeJob:
             self.take_out(number)
 
     def restore(self, number):
-        day = self.state.days[number]
-        removal, split = self.removal(number)
-        if day.name not in names(self.cluster, self.table):
-            command = ("publish", self.table, *self.named(number), removal)
-            assert "file_compacted" in refusal(self.cluster, *command)
-        self.publish(*self.named(number), removal, split)
-        self.state = self.state.having(number, self.returned(number))
+        name = self.state.days[number].name
+        self.publish(*self.named(number), f"--replace={name}", "--keep-name")
+        self.state = self.state.having(number, replace(self.returned(number), name=name))
 
     def commit_two_lists(self, number):
         """Only the new day's may double rows."""
@@ -176,7 +169,8 @@ class LakeJob:
         copy.parent.mkdir(parents=True)
         shutil.copy(self.path(number), copy)
         fresh = self.stage("fresh", *self.named(self.new_day()), "--allow-duplicates")
-        self.run("commit", self.stage("copy", copies), fresh)
+        assert "rows_in_doubt" in refusal(self.cluster, "commit", self.stage("copy", copies), fresh)
+        self.run("commit", fresh)
 
     def reuse_an_id(self, number):
         if self.ids:
