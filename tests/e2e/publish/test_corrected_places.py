@@ -358,4 +358,4 @@ def test_rows_since_does_not_lose_a_corrections_place_in_a_resort(desk):
     desk.run("compact @ --sort-by ts")
     done = desk.cluster.host.run("query", f"FROM rows_since('{desk.table}', 1)", check=False)
     assert done.returncode == 1 and "can no longer be told" in done.stderr
-    assert desk.rows("SELECT list(id) FROM changes_since('@', 1)") == [([1, 2],)]
+    assert desk.rows("SELECT list(id ORDER BY id) FROM changes_since('@', 1)") == [([1, 2],)]

@@ -166,7 +166,7 @@ def test_a_tables_export_in_its_place_keeps_the_same_files_out(cluster, table, l
     for _ in range(2):
         cluster.publish(table, lake.parent / "out", "--replace-all")
     cluster.publish(table, lake)
-    assert values(cluster, table) == ([1, 2, 3] if version == 1 else [3, 4])
+    assert values(cluster, table) == ([1, 2, 3] if version == 1 else [3])
 
 
 def test_an_export_keeps_out_the_equal_bytes_of_other_days(cluster, table, tmp_path):

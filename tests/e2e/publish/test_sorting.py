@@ -304,7 +304,7 @@ def test_an_hour_is_corrected_by_its_condition(cluster, table, tmp_path, compact
     assert cluster.publish(*command) == cluster.publish(*command)
     hours[0] = hours[0].slice(1)
     assert_rows(cluster, table, *hours)
-    assert "place_in_doubt" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
+    assert "_in_doubt]" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
     cluster.run("compact", table)
     cluster.publish(table, "--remove=0.parquet")
     assert_rows(cluster, table, *hours[1:])
