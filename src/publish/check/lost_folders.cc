@@ -23,7 +23,7 @@ constexpr auto kTimeFolders =
 struct Unused {
   std::set<uint64_t> values;
   std::string first_file;
-  bool first_is_merged = false;
+
   bool accepted = false;
 };
 
@@ -48,10 +48,11 @@ bool Lacks(const format::FileEntry& file, const Column& column, uint64_t hash) {
          std::ranges::none_of(file.partition, had);
 }
 
-std::string PublishWithFolder(const Table& table, const std::string& name, bool merged) {
+std::string PublishWithFolder(const Table& table, const std::string& name) {
   return "publish it again, with the folder above its column=value folders as DIR: " +
-         Command(table, std::format("ORIGINAL --base DIR --remove {}{}", Quoted(name),
-                                    merged ? " --split-compacted" : ""));
+         Command(table,
+                 std::format("ORIGINAL --base DIR --remove {0} --before {0} --allow-duplicates",
+                             Quoted(name)));
 }
 
 void ReportUnused(const Table& table, const std::map<uint64_t, Unused>& unused,
@@ -65,7 +66,7 @@ void ReportUnused(const Table& table, const std::map<uint64_t, Unused>& unused,
          {"lost_partition", named ? std::string(*name) : "",
           "it lay in a column=value folder, as others may have, but the table has no such column",
           std::format("{}; or confirm that you don't want the column with {}",
-                      PublishWithFolder(table, folders.first_file, folders.first_is_merged),
+                      PublishWithFolder(table, folders.first_file),
                       Command(table, "--allow-column-changes"))}});
   }
 }
@@ -99,7 +100,6 @@ Status FindLostFolders(Table& table, const format::Root& root,
         folders.values.insert(folder.value);
         if (folders.first_file.empty()) {
           folders.first_file = name;
-          folders.first_is_merged = named.absorbed;
         }
         folders.accepted = folders.accepted || WasAccepted(root, named.entry.written_at);
       } else if (column->second != nullptr &&
@@ -108,7 +108,7 @@ Status FindLostFolders(Table& table, const format::Root& root,
             {name,
              {"lost_partition", column->second->name,
               "it lay in a folder that gives this column, but its rows are null there",
-              PublishWithFolder(table, name, named.absorbed)}});
+              PublishWithFolder(table, name)}});
       }
     }
   }

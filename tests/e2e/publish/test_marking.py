@@ -105,7 +105,7 @@ def test_an_export_has_no_marked_row(cluster, table, tmp_path, flags):
     cluster.run("export", table, tmp_path / "out")
     assert pq.read_table(tmp_path / "out").to_pydict() == {"x": without(3, 25)}
     assert not list((tmp_path / "out").glob(".*"))
-    assert "rows_in_doubt" in refusal(cluster, "publish", f"{table}2", tmp_path / "out")
+    assert "name_in_use" in refusal(cluster, "publish", f"{table}2", tmp_path / "out")
 
 
 def test_a_restore_keeps_the_marks(cluster, table, make_cluster, tmp_path):
@@ -121,7 +121,7 @@ def test_the_pieces_of_a_merged_file_lack_its_marked_rows(cluster, table, tmp_pa
     cluster.run("compact", table, *flags)
     mark(cluster, table, 3, 14, 25)
     fixed = write(tmp_path / "1.parquet", x=[99])
-    cluster.publish(table, fixed, "--replace=1.parquet", "--split-compacted")
+    cluster.publish(table, fixed, "--replace=1.parquet")
     assert xs(cluster, table) == [*without(3)[:9], 99, *without(25)[20:]]
 
 
@@ -134,7 +134,7 @@ def test_replacing_a_file_with_itself_brings_its_rows_back(cluster, table, tmp_p
 @pytest.mark.parametrize("then", ["files", "erase", "compact"])
 def test_a_replacement_from_before_the_marks_fails(cluster, table, tmp_path, then):
     def stage(file, *flags):
-        cluster.run("publish", table, *flags, "--split-compacted", "--stage", tmp_path / file)
+        cluster.run("publish", table, *flags, "--stage", tmp_path / file)
         return tmp_path / file
 
     again = write(tmp_path / "again.parquet", x=range(9, -1, -1))

@@ -76,7 +76,8 @@ def test_the_table_remembers_its_order(cluster, table, tmp_path):
     ]
 
     assert cluster.publish(table, *files[:2]) == token
-    assert cluster.publish(table, save(tmp_path / "copy.parquet", hours[0])) == token
+    copy = save(tmp_path / "copy.parquet", hours[0])
+    assert "same bytes as '0.parquet'" in refusal(cluster, "publish", table, copy)
     assert "name_in_use" in refusal(
         cluster, "publish", table, save(tmp_path / "x/0.parquet", hours[2])
     )
@@ -98,7 +99,7 @@ def test_one_symbol_fetches_little_and_compaction_nothing_more(cluster, table, t
     cluster.run("compact", table)
     assert len(names(cluster, table)) == 1
     assert cluster.host.rows(query) == answer and cluster.host.chunk_bytes_fetched() == fetched
-    cluster.publish(table, "--remove=0.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=0.parquet")
     assert_rows(cluster, table, hours[1])
 
 
@@ -255,17 +256,15 @@ def test_hours_can_be_corrected_after_a_nightly_resort(cluster, table, tmp_path)
 
     hours[1] = ticks(1, seed=1)
     save(files[1], hours[1])
-    cluster.publish(table, files[1], *base, "--remove=day=1/1.parquet", "--split-compacted")
+    cluster.publish(table, files[1], *base, "--remove=day=1/1.parquet")
     assert_rows(cluster, table, *hours)
     cluster.run("compact", table, "--sort-by=px")
-    cluster.publish(
-        table, "--remove=day=1/2.parquet", "--remove=day=1/3.parquet", "--split-compacted"
-    )
+    cluster.publish(table, "--remove=day=1/2.parquet", "--remove=day=1/3.parquet")
     assert_rows(cluster, table, hours[0], hours[1], hours[4])
     cluster.run("check", table)
     cluster.run("export", table, tmp_path / "out")
     assert pq.read_table(tmp_path / "out").column_names == hours[0].column_names
-    cluster.publish(table, "--remove=day=1/", "--split-compacted")
+    cluster.publish(table, "--remove=day=1/")
     assert names(cluster, table) == []
 
 
@@ -301,13 +300,13 @@ def test_an_hour_is_corrected_by_its_condition(cluster, table, tmp_path, compact
         cluster.run("compact", table, *compaction)
     hours[1] = ticks(1, seed=1)
     fixed = save(tmp_path / "1.parquet", hours[1])
-    command = (table, fixed, "--delete-where=hour(ts) = 1 OR n = 0")
+    command = (table, fixed, "--delete-where=hour(ts) = 1 OR n = 0", "--append")
     assert cluster.publish(*command) == cluster.publish(*command)
     hours[0] = hours[0].slice(1)
     assert_rows(cluster, table, *hours)
-    assert "published already" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
+    assert "_in_doubt]" in refusal(cluster, "publish", table, fixed, "--delete-where=true")
     cluster.run("compact", table)
-    cluster.publish(table, "--remove=0.parquet", "--split-compacted")
+    cluster.publish(table, "--remove=0.parquet")
     assert_rows(cluster, table, *hours[1:])
 
 
@@ -383,7 +382,7 @@ def test_resorts_beside_appends_corrections_and_deletions(cluster, table, tmp_pa
                 hours[hour] = ticks(hour, 3000)
                 publish(hour)
                 hours[hour - 1] = ticks(hour - 1, 3000, seed=1)
-                publish(hour - 1, f"--remove={hour - 1}.parquet", "--split-compacted")
+                publish(hour - 1, f"--remove={hour - 1}.parquet")
                 cluster.publish(table, f"--delete-where=n < {hour * 100}")
                 hours[0] = ticks(0, 3000).slice(hour * 100)
                 assert_rows(cluster, table, *hours.values())
