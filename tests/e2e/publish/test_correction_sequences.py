@@ -14,7 +14,7 @@ import pytest
 
 from support.desk import desk as desk
 from support.erasing import assert_done_but_for_staged_files
-from support.sequences.corrected_days import CorrectedDays
+from support.sequences.jobs import Jobs
 
 STEPS = 40
 # A row stands in the file `home`, and is stored in `file`.
@@ -29,7 +29,7 @@ class Books:
         self.table = f"books{seed}"
         self.serials = itertools.count()
         self.rows = []
-        self.corrections = frozenset()  # each a file, and one that replaced some of its rows
+        self.upserted = set()
         self.history = []
         self.staged = []  # for each list, what to do about committing it
         self.log = []
@@ -80,25 +80,6 @@ class Books:
             self.run(*command)
             apply()
 
-    def is_corrected(self, name):
-        later = (new for old, new in self.corrections if old == name)
-        return any(self.rows_of(new) or self.is_corrected(new) for new in later)
-
-    def end_file(self, name, arguments, apply, is_as_seen):
-        """Its corrections stay only if that is allowed, and then stand by themselves."""
-        allowed = ["--allow-duplicates"] * (len(self.log) % 2)
-
-        def release():
-            apply()
-            self.corrections -= {pair for pair in self.corrections if allowed and pair[0] == name}
-
-        def refusal():
-            if not is_as_seen():
-                return "file_replaced"
-            return not allowed and self.is_corrected(name) and "rows_in_doubt"
-
-        self.change([*arguments, "--split-compacted", *allowed], release, refusal)
-
     def means(self):
         return self.random.choices([[], ["--mark"], ["--no-mark"]], [4, 5, 1])[0]
 
@@ -109,8 +90,8 @@ class Books:
             serial = next(self.serials)
             row = old.get(key, Row(name, key, serial, serial, name))
             new[key] = row._replace(file=name, serial=serial)
-        self.run("publish", self.table, self.write(list(new.values())), *flags)
-        self.corrections |= {(old[key].file, name) for key in keys if key in old}
+        self.run("publish", self.table, self.write(list(new.values())), "--by-values", *flags)
+        self.upserted |= {name} if flags else set()
         self.rows = [new.pop(row.key, row) for row in self.rows] + list(new.values())
 
     def append(self):
@@ -136,37 +117,25 @@ class Books:
         def apply():
             self.take_out({row.key for row in self.rows_of(name)})
 
-        self.end_file(name, [f"--remove={name}"], apply, lambda: self.rows_of(name))
+        def refusal():
+            return not self.rows_of(name) and "file_replaced"
+
+        self.change([f"--remove={name}", "--allow-duplicates"], apply, refusal)
 
     def replace(self):
-        name, heir = self.random.choice(self.rows).file, self.path(".parquet").name
-        seen = self.rows_of(name)
-        new = {row: row._replace(file=heir, serial=next(self.serials)) for row in seen}
-        if any(row.home == name != row.file for row in self.rows):
-            self.replace_corrected(name, list(new.values()))
+        """A file that is no correction, together with the corrections that stand in it."""
+        homes = sorted({row.home for row in self.rows if row.file == row.home} - self.upserted)
+        if not homes:
             return
+        name, heir = self.random.choice(homes), self.path(".parquet").name
         new = {
-            old: row._replace(home=heir) if row.home == name else row for old, row in new.items()
+            row: row._replace(file=heir, home=heir, serial=next(self.serials))
+            for row in self.rows
+            if row.home == name
         }
-
-        def apply():
-            self.rows = [new.get(row, row) for row in self.rows]
-
-        arguments = [self.write(list(new.values())), f"--replace={name}"]
-        self.end_file(name, arguments, apply, lambda: self.rows_of(name) == seen)
-
-    def replace_corrected(self, name, new):
-        """Corrections that stay leave the order of `place`, so it is undone once it is checked."""
-        command = ["publish", self.table, self.write(new), f"--replace={name}", "--split-compacted"]
-        if self.is_corrected(name):
-            assert "rows_in_doubt" in self.run(*command, check=False).stderr
-        self.run(*command, "--allow-duplicates")
-        found = self.cluster.host.rows(f"SELECT _file, key, serial FROM {self.table}")
-        staying = [row for row in self.rows if row.file != name]
-        found.sort(key=lambda row: row[0] == new[0].file)
-        assert found == [list(row[:3]) for row in staying + new]
-        self.run("rollback", self.table, self.history[-1][0])
-        self.staged = []
+        span = f"--replace-where=key IN {[row.key for row in new]}"
+        self.run("publish", self.table, self.write(list(new.values())), span, *self.means())
+        self.rows = [new.get(row, row) for row in self.rows]
 
     def compact(self):
         flags = [[], ["--max-row-groups=12"], ["--sort-by=place"], ["--sort-by=place // 50"]]
@@ -177,7 +146,7 @@ class Books:
         assert_done_but_for_staged_files(self.run("erase", self.table, check=False))
 
     def rollback(self):
-        token, self.rows, self.corrections = self.random.choice(self.history)
+        token, self.rows = self.random.choice(self.history)
         self.run("rollback", self.table, token)
         self.staged = []
 
@@ -195,7 +164,7 @@ class Books:
         answer = self.cluster.host.query(f"SELECT _file, key, serial, place FROM {self.table}")
         assert answer["rows"] == [list(row[:4]) for row in self.rows]
         assert self.cluster.host.rows(f"SELECT count(*) FROM {self.table}") == [[len(self.rows)]]
-        self.history.append((answer["versions"][self.table], self.rows, self.corrections))
+        self.history.append((answer["versions"][self.table], self.rows))
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))
@@ -208,15 +177,11 @@ def test_no_deleted_row_returns_and_no_other_is_lost(shared_cluster, tmp_path, s
         print("\n".join(books.log))
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "3"))))
-@pytest.mark.parametrize("rewrites_merged", [False, True])
-def test_days_keep_each_row_once_and_in_order_through_every_kind_of_correction(
-    desk, seed, rewrites_merged
-):
-    days = CorrectedDays(desk, seed, rewrites_merged)
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LACUNA_SEQUENCES", "4"))))
+def test_ordinary_jobs_leave_just_the_rows_that_they_mean(desk, seed):
+    jobs = Jobs(desk, seed)
     try:
-        days.check()
         for _ in range(STEPS):
-            days.step()
+            jobs.step()
     finally:
-        print("\n".join(days.log))
+        print("\n".join(jobs.log))

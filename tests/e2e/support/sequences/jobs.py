@@ -11,6 +11,7 @@ import shutil
 from collections import namedtuple
 from datetime import datetime
 
+from support.erasing import assert_done_but_for_staged_files
 from support.publishing import lose_token
 
 Row = namedtuple("Row", "day id price")
@@ -183,7 +184,12 @@ class Jobs:
         self.run(f"rollback @ {token}")
 
     def tidy(self):
-        self.run(self.draw.choice(["compact @", "compact @ --max-row-groups 4", "erase @"]))
+        command = self.draw.choice(["compact @", "compact @ --max-row-groups 4", None])
+        if command:
+            self.run(command)
+        else:
+            self.log.append("erase @")
+            assert_done_but_for_staged_files(self.desk.run("erase @", check=False))
 
     def step(self):
         steps = {self.add_day: 3, self.run_idle: 1, self.grow: 2, self.close: 1, self.restate: 3}
