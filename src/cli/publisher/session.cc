@@ -24,25 +24,10 @@
 namespace lacuna::cli {
 namespace {
 
-Path DefaultStateDir() {
-  if (const char* state = std::getenv("XDG_STATE_HOME"); state != nullptr && *state == '/') {
-    return Path(state) / "lacuna";
-  }
-  const char* home = std::getenv("HOME");
-  return Path(home == nullptr ? "/" : home) / ".local/state/lacuna";
-}
-
 // /tmp is often memory, and a merged file may take a gigabyte.
 Path DefaultTempDir() {
   const char* folder = std::getenv("TMPDIR");
   return folder == nullptr || *folder == '\0' ? "/var/tmp" : folder;
-}
-
-// One machine may publish to several tiers that have tables of the same name.
-Result<Path> StateDirOf(const TableArguments& arguments) {
-  LACUNA_ASSIGN(const std::string authority, PosixFileSystem().ReadFile(arguments.connection.ca));
-  const Path base = arguments.state_dir.empty() ? DefaultStateDir() : arguments.state_dir;
-  return std::filesystem::absolute(base) / Sha256(authority).Hex().substr(0, 16);
 }
 
 }  // namespace
@@ -107,12 +92,14 @@ CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::stri
         WaitOutRestarts(options, arguments.origin_wait);
         options.site = arguments.site;
         options.idle_connections_max = std::max(options.idle_connections_max, arguments.jobs);
-        LACUNA_ASSIGN(arguments.state_dir, StateDirOf(arguments));
+        LACUNA_ASSIGN(arguments.state_dir,
+                      UseStateDir(arguments.connection, arguments.state_dir, options));
         PublisherSession session(arguments, options, name);
         return run(session);
       });
   command.add_flag("--json", arguments.json, "Print the result as JSON");
   AddConnectionSettings(command, arguments.connection);
+  AddStateDirSetting(command, arguments.state_dir);
   Setting(command, "site", arguments.site, "This machine's site; uploads begin at its origins");
   Setting(command, "origin-wait", arguments.origin_wait,
           "How long to wait for origins that are restarting (default: 30s)");
@@ -144,9 +131,7 @@ void AddJobsSetting(CLI::App& command, TableArguments& arguments) {
 }
 
 void AddStateDirSetting(CLI::App& command, TableArguments& arguments) {
-  Setting(
-      command, "state-dir", arguments.state_dir,
-      "Where files that were read are remembered, to save time (default: ~/.local/state/lacuna)");
+  AddStateDirSetting(command, arguments.state_dir);
 }
 
 void AddTempDirSetting(CLI::App& command, TableArguments& arguments) {

@@ -10,7 +10,7 @@ from harness.tier import OriginConnection, holders, tls_context, wait_settled
 from harness.tokens import number_of
 from support.publishing import heads, listing, refusal, start, values, write
 from support.step_relay import held_at_step
-from support.tiers import lose_tier, replace_catalog, wait_for_head
+from support.tiers import forget_known_tiers, lose_tier, replace_catalog, wait_for_head
 
 EXPIRE_ALL = ("--older-than=0", "--keep-last=1")
 
@@ -212,6 +212,7 @@ def test_a_killed_backup_leaves_the_one_before_and_a_killed_restore_all_or_nothi
             break
         assert (folder / "backup.index").read_bytes() == index
     lose_tier(cluster)
+    forget_known_tiers(cluster)  # The restores go through a relay, whose address it does not know.
     for step in itertools.count(1, 2):
         with held_at_step(cluster, step, "restore", folder, "--jobs=1") as process:
             process.kill()

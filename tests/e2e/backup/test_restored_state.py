@@ -12,7 +12,7 @@ from harness.tier import OriginConnection, blob_paths, etcdctl, tier_status, tls
 from support.backup_index import edit_tags
 from support.joint_commits import EXPIRE_ALL, commit_together
 from support.publishing import heads, listing, refusal, values, write
-from support.tiers import lose_tier, replace_catalog, start_all, wait_for_head
+from support.tiers import forget_known_tiers, lose_tier, replace_catalog, start_all, wait_for_head
 
 
 @pytest.fixture
@@ -243,6 +243,7 @@ def test_other_origins_have_a_long_history_before_the_catalog_names_it(make_clus
         member.argv.append("--quota-backend-bytes=4000000")
     start_all(cluster.catalogs)
     other = Committer(cluster, patience_s=30).commit("other")
+    forget_known_tiers(cluster)
     etcd = OriginConnection(cluster.catalogs[0], tls_context(cluster.origin.config))
     junk = {"key": "anVuaw==", "value": "eHh4" * 60_000}
     wait_until(lambda: "space exceeded" in str(etcd.post("/v3/kv/put", **junk)), "the alarm")

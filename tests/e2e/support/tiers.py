@@ -70,6 +70,12 @@ def lose_tier(cluster):
     start_all(cluster.origins)
 
 
+def forget_known_tiers(cluster):
+    """The publisher then takes whichever tier it finds, as one that another machine has filled."""
+    for path in (cluster.publisher_config.parent / "state").glob("*.tiers"):
+        path.unlink()
+
+
 def free_addresses(count):
     with contextlib.ExitStack() as stack:
         servers = [
