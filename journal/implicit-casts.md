@@ -68,9 +68,25 @@ so it can't know which of its hours PostgreSQL would call days. It is now elapse
 `INTERVAL` and its text have only hours, and months fail in the cast to it. No guard is then needed.
 
 The first design sent the fields through that cast too, which would have turned `extract(day FROM b - a)` into 0 without
-a word. So fields alone still count each 24 hours as a day. They are numbers, and can't be added to a time by mistake.
+a word. So fields still count each 24 hours as a day. The first build forgot `extract(day FROM (b - a)::INTERVAL)`, which 0.5.0's own
+messages recommended, and the day of `date_trunc('day', b - a)`. Both gave 0, as a tester found. Now `date_trunc` gives the days
+that it is asked for, and a field that is read directly from the cast is the duration's. A column made by the cast has only hours.
+
+## What the first build got wrong
+
+About 150 everyday expressions were run on 0.5.0 and on the first build, and their answers compared. A constant inside a map
+or an array no longer found its `FLOAT`, since only lists and structs were taken apart. `date_diff('day', day, '… 12:00')`
+failed, where its text can simply keep the time of day. The second half of `valid_to BETWEEN ts AND DATE '9999-12-31'`
+failed, since the engine gives both halves one type. All three are mended.
 
 ## What it costs
+
+The desk's 38 jobs were run on 0.5.0 and on this design, with nanoseconds in both tables, with microseconds in the quotes,
+and with microseconds in the trades and `FLOAT` prices. All 114 had the same operators and needed the same bytes. Three
+answers differed, each of which computes with a `FLOAT` and an exact number.
+
+The code did not shrink as was hoped. The walks, the guards and the old patch were about 1,450 lines, and the rules, the checks
+and the new patch are about 1,700, of which 390 are patch.
 
 `coalesce(lead(ts) OVER w, '9999-12-31')` on nanoseconds now fails even where its result is only compared, and the message
 says to write `'infinity'`. A product of a `FLOAT` and an integer is a `DOUBLE`, also in the result's schema.

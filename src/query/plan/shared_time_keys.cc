@@ -75,9 +75,14 @@ void ShareTimeKeysOfBands(duck::ClientContext& context, duck::LogicalOperator& p
   if (join == nullptr) return;
   const std::vector<BoundCastExpression*> keys = TimeKeysOf(*join);
   for (BoundCastExpression* key : keys) {
-    const auto has_same_time = [&](const auto* other) { return other->child->Equals(*key->child); };
-    if (std::ranges::count_if(keys, has_same_time) > 1 && !HasFarBounds(plan, *key->child))
+    for (BoundCastExpression* other : keys) {
+      if (VariantOf(*key) == VariantOf(*other) || !key->child->Equals(*other->child) ||
+          HasFarBounds(plan, *key->child)) {
+        continue;
+      }
       SetVariant(context, *key, CastVariant::kPlain);
+      SetVariant(context, *other, CastVariant::kPlain);
+    }
   }
 }
 

@@ -21,6 +21,7 @@
 #include "query/types/file_types.h"
 #include "query/types/nested_parts.h"
 #include "query/types/time/digits.h"
+#include "query/types/time/parts.h"
 #include "query/types/time/text.h"
 
 namespace lacuna::query {
@@ -252,6 +253,17 @@ bool MustCompareByParts(const Expression& side, const LogicalType& type) {
            TypeVisitor::Contains(side.return_type, IsExactNumber)));
 }
 
+// So it is for the second half of `valid_to BETWEEN ts AND DATE '9999-12-31'`, though the engine
+// gives both halves the type of ts.
+bool NeedsNoNanos(const Sides& sides) {
+  const auto is_coarse = [](const ExpressionPtr* side) {
+    const LogicalType& type = (*side)->return_type;
+    return !IsNanos(type) && (type.id() != LogicalTypeId::VARCHAR || (*side)->IsFoldable());
+  };
+  return std::ranges::all_of(sides, is_coarse) &&
+         std::ranges::any_of(sides, [](auto* side) { return (*side)->IsFoldable(); });
+}
+
 // `comparison` is INVALID for the parts of nested values, any of which may meet any other.
 LogicalType CastCompared(ClientContext& context, const Sides& sides, ExpressionType comparison,
                          LogicalType type) {
@@ -262,7 +274,7 @@ LogicalType CastCompared(ClientContext& context, const Sides& sides, ExpressionT
   } else if (type == LogicalType::FLOAT) {
     type = TypeBesideFloat(context, sides, comparison);
   } else {
-    type = TypeForConstants(context, sides, type);
+    type = TypeForConstants(context, sides, NeedsNoNanos(sides) ? MicroType(type) : type);
   }
   if (type.id() == LogicalTypeId::TIMESTAMP_NS && comparison != ExpressionType::INVALID) {
     CastToNanos(context, sides, comparison, type);
@@ -331,19 +343,52 @@ void CastForSearch(ClientContext& context, ExpressionPtr& searched, ExpressionPt
   auto type = is_own_time ? key : CommonType(context, key, own);
   if (!type) return;
   // Only beside a FLOAT do the items' own values matter, and a list can have many.
-  Arguments items = TypeVisitor::Contains(*type, LogicalTypeId::FLOAT) && key != *type
-                        ? TakeApart(context, *searched)
-                        : Arguments();
+  Arguments items;
+  if (TypeVisitor::Contains(*type, LogicalTypeId::FLOAT) && key != *type) {
+    if (!is_map) {
+      items = TakeApart(context, *searched);
+    } else if (searched->IsFoldable()) {
+      items = TakeApart(context, *Call(context, "map_keys", searched->Copy()));
+    }
+  }
   ExpressionPtr any_item = Reference(key, 0);
   Sides sides = {&sought};
   for (ExpressionPtr& item : items) sides.push_back(&item);
   if (items.empty()) sides.push_back(&any_item);
   type = CastCompared(context, sides, ExpressionType::COMPARE_EQUAL, *type);
-  if (!items.empty()) searched = Call(context, "list_value", std::move(items));
+  if (!items.empty()) {
+    ExpressionPtr list = Call(context, "list_value", std::move(items));
+    searched = is_map ? Call(context, "map", std::move(list),
+                             Call(context, "map_values", std::move(searched)))
+                      : std::move(list);
+  }
   searched = AddCast(
       context, std::move(searched),
       is_map ? LogicalType::MAP(*type, duck::MapType::ValueType(whole)) : LogicalType::LIST(*type),
       Use::VALUE, std::max(VariantOf(*any_item), CastVariant::kChecked));
+}
+
+// Quoted text keeps its time of day in `date_diff('hour', day, '2027-01-05 12:00')`.
+void KeepTimeOfDay(ClientContext& context, ExpressionPtr& text, const Expression& other) {
+  if (text->return_type != LogicalType::VARCHAR || other.return_type != LogicalType::DATE) return;
+  const LogicalType type = TypeForConstants(context, {&text}, LogicalType::DATE);
+  if (type != LogicalType::DATE) text = AddCast(context, std::move(text), type);
+}
+
+bool CountsUnitsBetween(std::string_view name) {
+  return name == "date_diff" || name == "datediff" || name == "date_sub" || name == "datesub";
+}
+
+// `extract(day FROM (b - a)::INTERVAL)` is the duration's day, though that cast gives only hours.
+void ReadFieldsOfDuration(ClientContext& context, std::string_view function, ExpressionPtr& span) {
+  static const std::set<std::string_view> kNames = {
+      "day", "dayofmonth", "hour", "date_part", "datepart", "date_trunc", "datetrunc"};
+  if (span->return_type != LogicalType::INTERVAL || !kNames.contains(function) ||
+      span->GetExpressionClass() != ExpressionClass::BOUND_CAST) {
+    return;
+  }
+  ExpressionPtr& source = span->Cast<BoundCastExpression>().child;
+  if (source->return_type == DurationType()) span = Call(context, kInDays, std::move(source));
 }
 
 class Rules final : public duck::ImplicitCasts {
@@ -372,6 +417,11 @@ class Rules final : public duck::ImplicitCasts {
 
   void Prepare(ClientContext& context, const std::string& function,
                Arguments& arguments) const override {
+    if (!arguments.empty()) ReadFieldsOfDuration(context, function, arguments.back());
+    if (arguments.size() == 3 && CountsUnitsBetween(function)) {
+      KeepTimeOfDay(context, arguments[1], *arguments[2]);
+      KeepTimeOfDay(context, arguments[2], *arguments[1]);
+    }
     if (arguments.size() != 2) return;
     if (IsArithmetic(function)) {
       WidenFloats(context, arguments);

@@ -43,6 +43,8 @@ ExpressionPtr PutTogether(duck::ClientContext& context, const LogicalType& like,
                           duck::vector<ExpressionPtr> pieces) {
   for (size_t i = 0; HasNames(like) && i < pieces.size(); ++i)
     pieces[i]->SetAlias(StructType::GetChildName(like, i));
+  if (like.id() == LogicalTypeId::MAP)
+    return Call(context, "map_from_entries", Call(context, "list_value", std::move(pieces)));
   if (!IsStruct(like)) return Call(context, "list_value", std::move(pieces));
   return Call(context, HasNames(like) ? "struct_pack" : "row", std::move(pieces));
 }
@@ -90,15 +92,17 @@ duck::vector<ExpressionPtr> TakeApart(duck::ClientContext& context, duck::Expres
   if (value.GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION) {
     auto& call = value.Cast<duck::BoundFunctionExpression>();
     const std::string& name = call.function.name;
-    if (name == "row" || name == "struct_pack" || name == "list_value") pieces.swap(call.children);
+    if (name == "row" || name == "struct_pack" || name == "list_value" || name == "array_value")
+      pieces.swap(call.children);
     if (!pieces.empty()) return pieces;
   }
-  const bool is_list = value.return_type.id() == LogicalTypeId::LIST;
-  const auto constant =
-      is_list || IsStruct(value.return_type) ? ConstantValue(context, value) : std::nullopt;
+  const LogicalType& type = value.return_type;
+  const auto constant = PartsOf(type).empty() ? std::nullopt : ConstantValue(context, value);
   if (!constant || constant->IsNull()) return pieces;
-  for (const duck::Value& piece : is_list ? duck::ListValue::GetChildren(*constant)
-                                          : duck::StructValue::GetChildren(*constant)) {
+  for (const duck::Value& piece : IsStruct(type) ? duck::StructValue::GetChildren(*constant)
+                                  : type.id() == LogicalTypeId::ARRAY
+                                      ? duck::ArrayValue::GetChildren(*constant)
+                                      : duck::ListValue::GetChildren(*constant)) {
     pieces.push_back(Constant(piece));
     pieces.back()->SetQueryLocation(value.GetQueryLocation());
   }

@@ -17,7 +17,7 @@ std::vector<duck::LogicalType> PartsOf(const duck::LogicalType& type);
 // a cast for `(sym, px) = ('A', '100')`, though for `px = '100'` it reads the text as a number.
 bool SpellsOutAPart(const duck::LogicalType& from, const duck::LogicalType& to);
 
-// Takes the fields or items out of a struct or list that is written out or is constant, which must
+// Takes the fields or items out of a nested value that is written out or is constant, which must
 // then be replaced. Of any other value it returns none, and changes nothing.
 duck::vector<ExpressionPtr> TakeApart(duck::ClientContext& context, duck::Expression& value);
 

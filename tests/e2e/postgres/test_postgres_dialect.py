@@ -524,7 +524,12 @@ def test_spans_of_nanoseconds_have_postgresqls_fields(pair):
         kinds = zip(pair, ("timestamp_ns", "timestamp"), strict=True)
         return [answer(db, sql.replace("@", kind)) for db, kind in kinds]
 
-    for span in ("b - a", "greatest(b - a, a - b)", "sum(b::timestamp - a::timestamp)"):
+    for span in (
+        "b - a",
+        "(b - a)::interval",
+        "greatest(b - a, a - b)",
+        "sum(b::timestamp - a::timestamp)",
+    ):
         for value in (f"extract(hour FROM {span})", f"date_trunc('day', {span})"):
             ours, real = both(value)
             assert ours == real != REFUSED, value

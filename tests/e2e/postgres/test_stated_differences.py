@@ -64,7 +64,6 @@ def test_json_has_postgresqls_value_in_another_spelling(db):
         ("SELECT a + ((b - a) - INTERVAL '30 hours') FROM times", 18),
         ("SELECT a + (INTERVAL '2 days' - (b - a) / 4) FROM times", 36),
         ("SELECT a + ((b - a) * 0.375 * 2)::interval FROM times", 36),
-        ("SELECT a + date_trunc('day', (b - a) * 0.75) FROM times", 24),
         ("SELECT a + (ARRAY[b - a]::interval[])[1] FROM times", 48),
         ("SELECT d::interval + a FROM (SELECT a, 2 * ((b - a) / 4) AS d FROM times) s", 24),
         ("SELECT min(a) + sum((b - a) / 4)::interval FROM times, generate_series(1, 3)", 36),

@@ -45,7 +45,12 @@ def test_a_value_is_passed_on_whole_or_fails(shared_cluster, column, fits, shown
         ("(-d)::VARCHAR", "-30:00:00.000000001"),
         ("d::VARCHAR::DURATION = d", True),
         ("d::INTERVAL::VARCHAR", "30:00:00"),
-        ("date_trunc('day', d)::VARCHAR", "24:00:00"),
+        ("date_trunc('day', d)::VARCHAR", "1 day"),
+        (
+            "[day(date_trunc('day', d)), extract(day FROM d::INTERVAL), hour(d::INTERVAL)]",
+            [1, 1, 6],
+        ),
+        ("date_trunc('day', d::INTERVAL)::VARCHAR", "1 day"),
         ("[day(d), hour(d), extract(day FROM d), date_part(['hour'], d).hour]", [1, 6, 1, 6]),
         ("(start + d::INTERVAL)::VARCHAR", "2027-03-14 17:00:00-04"),
         ("[d < INTERVAL 1 MONTH, d < '1000 years', d * 24 > INTERVAL 1 MONTH]", [True] * 3),
@@ -55,3 +60,12 @@ def test_a_duration_is_elapsed_time(shared_cluster, value, right):
     row = "SELECT DURATION '30:00:00.000000001' AS d, TIMESTAMPTZ '2027-03-13 10:00' AS start"
     got = ask(shared_cluster.host, f"SELECT {value} FROM ({row})", time_zone="America/New_York")
     assert rows_of(got) == [[right]]
+
+
+def test_quoted_text_keeps_its_time_of_day_in_a_distance_from_a_date(shared_cluster):
+    noon = "'2027-01-06 12:00'"
+    calls = (
+        f"date_diff('hour', d, {noon}), date_diff('day', d, {noon}), date_sub('hour', {noon}, d)"
+    )
+    sql = f"SELECT {calls} FROM (SELECT DATE '2027-01-05' AS d)"
+    assert rows_of(ask(shared_cluster.host, sql)) == [[36, 1, -36]]

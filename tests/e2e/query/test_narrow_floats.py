@@ -151,6 +151,20 @@ def test_a_constant_stands_only_for_the_float_that_it_names_and_prunes(host, tes
 
 
 @pytest.mark.parametrize(
+    "test",
+    [
+        "(1, px) IN ((1, 0.1), (1, 612345.01))",
+        "array_value(px) IN (array_value(0.1), array_value(612345.01))",
+        "MAP {'a': px} IN (MAP {'a': 0.1}, MAP {'a': 612345.01})",
+        "MAP {0.1: true, 612345.01: true}[px]",
+        "list_has_any([0.1, 612345.01], [px])",
+    ],
+)
+def test_a_constant_does_the_same_inside_a_nested_value(host, test):
+    assert host.rows(f"SELECT cost::VARCHAR FROM marks WHERE {test}") == [["0.10"]]
+
+
+@pytest.mark.parametrize(
     ("value", "stated"),
     [
         ("coalesce(1234567.89, 0::FLOAT)", 1234567.875),

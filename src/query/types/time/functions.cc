@@ -102,12 +102,6 @@ ExpressionPtr BindFieldOfDuration(Input& input) {
   return Call(input.context, NameOf(input), std::move(input.children));
 }
 
-ExpressionPtr BindTruncatedDuration(Input& input) {
-  ExpressionPtr in_days = BindFieldOfDuration(input);
-  ExpressionPtr elapsed = CastTo(input, in_days, DurationType());
-  return CastTo(input, elapsed, LogicalType::INTERVAL);
-}
-
 void RegisterFieldsOfDurations(duck::ExtensionLoader& loader) {
   const LogicalType& duration = DurationType();
   const LogicalType text = LogicalType::VARCHAR;
@@ -118,7 +112,7 @@ void RegisterFieldsOfDurations(duck::ExtensionLoader& loader) {
         Replaced(name, {duration}, LogicalType::BIGINT, BindFieldOfDuration));
   for (const char* name : {"date_trunc", "datetrunc"}) {
     loader.AddFunctionOverload(
-        Replaced(name, {text, duration}, LogicalType::INTERVAL, BindTruncatedDuration));
+        Replaced(name, {text, duration}, LogicalType::INTERVAL, BindFieldOfDuration));
   }
 }
 
