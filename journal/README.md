@@ -8,6 +8,7 @@ now.
 
 - [The job, and the number to judge it by](job-and-target.md)
 - [What the code assumes of Parquet, DuckDB, SQLite, etcd and Linux](assumptions.md)
+- [Where the time of a cold herd goes](where-time-goes.md)
 
 ## Tables and publishing
 
@@ -32,6 +33,16 @@ now.
 - [Marks, upserts and deletions by key](marks.md), and [reading a file that has marks](reading-marks.md)
 - [Keeping a corrected row in its place](corrected-rows-in-place.md)
 - [Sharing a first sync among machines](sharing-a-sync.md)
+- [Publishing by names or by values](names-or-values.md)
+- [Annotations that the engine misses, and values outside their types](annotations-and-ranges.md)
+- [Keeping a dropped column out of later files](dropped-columns.md)
+- [Live merges of files whose columns differ](merging-unlike-files.md)
+- [A column's time zone](column-zones.md)
+- [A writer and pandas' indexes](pandas-indexes.md)
+- [Where a sync puts files](sync-places.md)
+- [Telling that an object has changed](sync-stamps.md)
+- [What a sync can't know](sync-limits.md)
+- [A writer on a synced table](writers-and-syncs.md)
 
 ## Origins
 
@@ -52,6 +63,13 @@ now.
 - [Machines that are sick and not dead](sick-machines.md)
 - [Which etcd](etcd-version.md)
 - [History in a bucket, and origins as its cache](bucket-as-store.md)
+- [Commits while a dead origin is replaced](joins-and-commits.md)
+- [A tier's id](tier-ids.md)
+- [What no tier can avoid](limits-of-a-tier.md)
+- [A node deletes only what it made](own-folders.md)
+- ["Lost" and "sound" each need proof](proof-of-loss.md)
+- [Where erased rows can stay](erased-rows.md)
+- [Why no program can stop an image of the disks from deleting objects](disk-images.md)
 
 ## A host's mirror
 
@@ -111,6 +129,9 @@ now.
 - [Kept results, splits and the shell](analyst-tools.md)
 - [The rows that came and went](changes-since.md), and [subscriptions](subscriptions.md)
 - [Slow queries on a table that keeps changing](overtaking.md)
+- [Implicit casts](implicit-casts.md)
+- [Six things that a host does, and why they stay](limits-of-hosts.md)
+- [Two results in Polars that are not ours to change](polars-limits.md)
 
 ## The code
 
@@ -132,6 +153,7 @@ now.
 - [Promises that 0.4.0 weakened](weakened-promises.md)
 - [ThreadSanitizer beside the engine](sanitizers.md)
 - [The time that CI takes](ci-time.md)
+- [How tests control time](test-controls.md)
 
 ## Bugs
 

@@ -467,6 +467,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A lone origin whose disk could not be read said that it had no such blob](origins/unreadable-disk-called-absent.md)
 - [An upsert during an upgrade made a version that some origins could not read](origins/upsert-during-an-upgrade.md)
 - [Once a wrong date had passed, a time named an old version again](origins/wrong-date-was-forgotten.md)
+- [The status trusted an origin whose upkeep hung](origins/status-trusted-hung-upkeep.md)
 
 ## Hosts
 
@@ -574,6 +575,8 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Workers opened their own files](hosts/workers-opened-their-own-files.md)
 - [Workers together passed the memory limit](hosts/workers-pass-memory-limit.md)
 - [A query that had just been answered needed more](hosts/written-chunks-counted-as-missing.md)
+- [Limits on its process or its machine stopped a host](hosts/limits-on-the-process.md)
+- [A command exited with 0 though its output was lost at the close](hosts/output-lost-at-the-close.md)
 
 ## SQL
 
@@ -659,7 +662,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [A macro's argument bound to a column inside the macro](sql/macro-arguments.md)
 - [A macro counted its own rows for the caller's](sql/macro-captures-count.md)
 - [A macro's CTE and a table of the same name were taken for each other](sql/macro-cte-captures-table.md)
-- [Over 370 correlations change the digits of every sum beside them (open)](sql/many-correlations-change-a-sum.md)
+- [Over 370 correlations changed the digits of every sum beside them](sql/many-correlations-change-a-sum.md)
 - [The mean of intervals was too large](sql/mean-of-intervals.md)
 - [A median took an infinite time for a number](sql/median-of-an-infinite-time.md)
 - [`mode` took any of the values that tie](sql/mode-ties.md)
@@ -851,3 +854,5 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Two tests failed rarely, and each hid a fault of the product](testing/two-rare-failures.md)
 - [Two tests did not always stage their fault](testing/two-tests-missed-their-fault.md)
 - [Under TSan, a worker hung in the sanitizer itself](testing/workers-hung-in-tsan.md)
+- [Tests of uploads raced the origins' pings](testing/uploads-raced-pings.md)
+- [A host vanished just after its start](testing/vanished-host.md)
