@@ -134,7 +134,7 @@ def test_a_version_may_expire_under_a_command_while_an_origin_is_down(make_tier,
     if command == "backup":
         head = cluster.publish(*later)
     # The command then waits for that blob, and the test can stop it there.
-    _, blob, paths = leave_only_on_a_down_origin(cluster, head, pattern)
+    down, blob, paths = leave_only_on_a_down_origin(cluster, head, pattern)
     new = write(tmp_path / "new.parquet", x=[3])
     words = [tmp_path / "vault"] if command == "backup" else ["t", new]
     with start(cluster, command, *words, "--origin-wait=10s") as process:
@@ -144,9 +144,13 @@ def test_a_version_may_expire_under_a_command_while_an_origin_is_down(make_tier,
             for path in paths:
                 path.write_bytes(blob)
             if command == "publish":
-                cluster.publish(*later)
+                head = cluster.publish(*later)
             cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
             wait_until(lambda: not any(path.exists() for path in paths), "the blob to be freed")
+            for origin in cluster.origins:
+                if origin is not down:
+                    origin.restart()  # Its cache may still have the pages.
+                    wait_for_head(cluster, head)
         finally:
             process.send_signal(signal.SIGCONT)
         errors = process.communicate()[1]
