@@ -27,6 +27,10 @@ We first applied this to joins alone. But a departure can raise the domains too.
 label joins, a new one of the second site joins, and the first is forgotten, then no join has raised anything and the domains end as
 they began. 0.5.0 caught that only because it counted every join. So every change of standing is judged by the same function.
 
+We also missed that an origin can move with its data: it joins under a new address, and the old one is forgotten. If it has changed its
+site on the way, no disk is lost and yet some files have all their copies at one site. The roster can't tell whose data a new seat has, so in a tier with
+domains, the join of an origin that started with a whole ledger always counts.
+
 0.5.0 would drop the mark, so it is written only after the switch to rules 3. Until then a join counts as before.
 
 ## What stays as it was

@@ -170,6 +170,7 @@ class Catalog {
   const std::unique_ptr<CatalogStore> store_;
   Ledger& ledger_;
   Peers& peers_;
+  const bool started_with_data_ = ledger_.whole();
   Packer packer_{*store_, ledger_};
 
   std::atomic<StoreSession> trusted_ = StoreSession::kNone;

@@ -309,7 +309,9 @@ Status Catalog::Join(StoreSession session) {
                 "are gone for good",
                 known.error().message);
   }
-  LACUNA_ASSIGN(const Roster to, WithNewSeat(from, peers_.self(), peers_.labels()));
+  LACUNA_ASSIGN(Roster to, WithNewSeat(from, peers_.self(), peers_.labels()));
+  // It may be a member under a new address, whose copies have so moved to another domain.
+  if (started_with_data_ && DomainsOf(to).count() > 0) to.seats.at(peers_.self()).mere_join = false;
   LACUNA_ASSIGN(const bool joined, Swap(session, Change().Set(from, to)));
   if (!joined) {
     return Fail(Code::kUnavailable, Reason::kCatalogBusy, "the list of origins is changing");

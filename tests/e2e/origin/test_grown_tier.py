@@ -13,7 +13,7 @@ from harness.large_tables import xxh3
 from harness.program import wait_until
 from harness.sick_machine import SickMachine
 from harness.tier import blob_paths, holders, tier_status, wait_settled
-from support.tiers import add_origin, replace_catalog, start_all, wait_for_head
+from support.tiers import add_origin, free_addresses, replace_catalog, start_all, wait_for_head
 
 
 def record_as_0_4_0_did(origin):
@@ -324,6 +324,25 @@ def test_a_site_that_comes_back_as_an_origin_leaves_has_the_older_files(make_tie
     wait_for_head(cluster, head)
     ticks.append()
     assert len(holders(cluster.origins[3:], "*.file")) == 5
+
+
+def test_an_origin_that_takes_its_data_to_another_site_leaves_no_file_at_one(make_tier):
+    cluster, ticks = make_tier(4, repair_rate="1K", site="east")
+    *east, west, moved = cluster.origins
+    for origin in (west, moved):
+        origin.restart(site="west")
+    sites = {each.address: "east" if each in east else "west" for each in cluster.origins}
+    wait_for_sites(cluster, sites)
+    head = publish_large_table(cluster, ticks)
+    assert len(holders([west], "*.file")) < 60
+    moved.stop()
+    old, [moved.address] = moved.address, free_addresses(1)
+    moved.restart(listen=moved.address, site="east")
+    wait_until(lambda: moved.address in tier_status(cluster), "the join")
+    cluster.run("cluster", "forget", old)
+    wait_for_head(cluster, head)
+    cluster.publish("t", ticks.new_file())
+    assert len(holders([west], "*.file")) == 61
 
 
 def test_a_second_site_has_the_older_files_of_a_confirmed_version(make_tier):
