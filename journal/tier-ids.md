@@ -59,5 +59,7 @@ stopped and given up, while the others moved to a new etcd, did so if it started
 | **A ping's reply carries the roster if the asker is forgotten in it** | Chosen. Members that were down are pinged at least once a second, and no other ping grows. |
 
 The origin merges that roster into its ledger, as any check of the catalog would, and checks again. A seat's revision decides against a later
-readmission, and the ledger keeps the word across a restart. A first check also no longer ends at the first refused connection, if another origin may yet answer.
+readmission, and the ledger keeps the word across a restart. We first sent the roster only to an origin that
+was forgotten in it. But one that is readmitted while it is still down is no longer so, and went on with its old etcd for good. So a ping also
+carries the sum of the seats' returns, and gets the roster if that differs. A first check also no longer ends at the first refused connection, if another origin may yet answer.
 What is left is in [the limits of a tier](limits-of-a-tier.md).

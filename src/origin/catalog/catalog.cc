@@ -179,12 +179,18 @@ std::vector<net::CatalogMemberStatus> Catalog::members() const {
 }
 
 // The tier may have moved to another etcd, and left this origin with one that never heard of it. So
-// the others' word outranks the catalog's, unless the ledger knows of a later readmission.
+// the others' word outranks the catalog's, unless the ledger knows of a later readmission. One that
+// the ledger has missed counts too, since the tier went on without this origin until then.
 void Catalog::HeedDismissals() {
   Roster told = peers_.TakeDismissals();
-  if (told.seats.empty() || ledger_.roster().Covers(told)) return;
-  told.Merge(ledger_.roster());
-  if (!told.With(Standing::kForgotten).contains(peers_.self())) return;
+  if (!told.seats.contains(peers_.self())) return;
+  Roster known = ledger_.roster();
+  if (known.Covers(told)) return;
+  told.Merge(known);
+  const Seat& seat = told.seats.at(peers_.self());
+  if (seat.standing != Standing::kForgotten && seat.returns <= known.seats[peers_.self()].returns) {
+    return;
+  }
   ledger_.Apply({{.roster = told}});
   peers_.SetRoster(ledger_.roster());
   followed_ = {};  // The ledger may now be ahead of the catalog.

@@ -77,15 +77,16 @@ struct Extras {
   std::optional<ClockReading> clock;
   int64_t sync_ms = 0;
   Backlog backlog;
-  std::optional<Roster> roster;  // Only if the origin that asked is forgotten in it.
+  std::optional<Roster> roster;  // Only if the origin that asked may have been forgotten.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extras, full, clock, sync_ms, backlog, roster)
 
 struct PingRequest {
   std::set<std::string> alarm;
   std::string from;
+  uint64_t arrivals = 0;  // See TierShape. It differs if the asker has missed a readmission.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm, from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PingRequest, alarm, from, arrivals)
 
 }  // namespace
 
@@ -250,7 +251,8 @@ bool Peers::NotePinged(std::string_view body) {
   const MutexLock lock(mutex_);
   if (!request) return false;
   lookout_.HearAlarm(request->alarm, Clock::now());
-  return forgotten_.contains(request->from);
+  if (request->from.empty()) return false;
+  return forgotten_.contains(request->from) || request->arrivals != shape_.arrivals;
 }
 
 Roster Peers::TakeDismissals() {
@@ -260,7 +262,7 @@ Roster Peers::TakeDismissals() {
 
 void Peers::Ping(const std::set<std::string>& addresses, const std::set<std::string>& alarm) {
   const std::vector<Question> questions =
-      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm, self_}));
+      ToOthers(addresses, kStatusPath, net::ToJson(PingRequest{alarm, self_, shape().arrivals}));
   const Deadline asked = Clock::now();
   MutexLock lock(mutex_);
   for (const Question& question : questions) wellness_.NoteAsked(question.address, asked);

@@ -177,8 +177,10 @@ def test_an_origin_on_another_etcd_waits_until_all_have_moved(make_cluster, appe
     wait_for_head(cluster, head)
 
 
-@pytest.mark.parametrize("size", [3, 4])
-def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(make_tier, tmp_path, size):
+@pytest.mark.parametrize(("size", "readmitted"), [(3, False), (4, False), (3, True)])
+def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(
+    make_tier, tmp_path, size, readmitted
+):
     """It starts while they are down, and so can't hear of it at its first check."""
     cluster, ticks = make_tier(size)
     first = ticks.append()
@@ -192,6 +194,8 @@ def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(make_tier, tmp
         origin.restart(catalog=[etcd.address])
     cluster.run("cluster", "recover", "--without", ",".join(each.address for each in gone))
     head = ticks.append(replace=True)
+    if readmitted:
+        cluster.run("cluster", "retire", "--undo", gone[0].address)
 
     def reply_of(origin):
         link = OriginConnection(origin, tls_context(cluster.host.config))
@@ -203,8 +207,9 @@ def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(make_tier, tmp
     wait_until(lambda: "head" in reply_of(gone[0]), "it to trust its old etcd")
     start_all(members)
     wait_until(lambda: all("head" not in reply_of(each) for each in gone), "it to hear of it")
-    wait_until(lambda: all(ask_head(cluster, each) == head for each in members), "the others")
-    ticks.assert_reads_whole(head)
+    if not readmitted:  # Otherwise they wait for it to move too.
+        wait_until(lambda: all(ask_head(cluster, each) == head for each in members), "the others")
+        ticks.assert_reads_whole(head)
 
     for origin in members + gone:  # It has the word on its disk.
         origin.stop()
@@ -216,6 +221,7 @@ def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(make_tier, tmp
         origin.restart(catalog=[etcd.address])
         cluster.run("cluster", "retire", "--undo", origin.address)
     wait_for_head(cluster, head)
+    ticks.assert_reads_whole(head)
 
 
 @pytest.mark.parametrize("lose_catalog", [False, True])
