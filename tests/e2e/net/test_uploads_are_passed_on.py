@@ -35,7 +35,10 @@ class Tier:
         return [next(gate for gate in self.gates if gate.origin is origin) for origin in chain]
 
     def publish(self, path, fault=None, encoding="--keep-encoding"):
-        """Returns its notes. `fault(chain)` runs while all three origins have a part of the file."""
+        """Returns its notes. `fault(chain)` runs while all three origins have a part of the file.
+
+        Until then no origin is said to be slow, so the file's owners form the chain.
+        """
         failures, first, done = [], threading.Lock(), threading.Event()
 
         def hold(gate, client):
@@ -50,7 +53,9 @@ class Tier:
                 wait_until(
                     lambda: sum(bool(g.arriving()) for g in self.gates) >= 3, "the chain", 30
                 )
-                fault(self.chain(head))
+                chain = self.chain(head)
+                until_fault.close()
+                fault(chain)
             except Exception as failure:
                 failures.append(failure)
             finally:
@@ -62,8 +67,11 @@ class Tier:
             self.sent_before = {gate: self.sent(gate) for gate in self.gates}
             for gate in self.gates:
                 gate.on_midway = hold
-        process = start(self.cluster, "publish", "ticks", path, encoding)
-        token, notes = process.communicate(timeout=120)
+        with contextlib.ExitStack() as until_fault:
+            if fault:
+                until_fault.enter_context(all_well(self.cluster))
+            process = start(self.cluster, "publish", "ticks", path, encoding)
+            token, notes = process.communicate(timeout=120)
         assert process.returncode == 0 and not failures, (notes, failures)
         self.ticks.record(token.strip(), [path])
         return notes
