@@ -56,7 +56,9 @@ A publisher of an earlier release is not locked out, and keeps its bugs until it
 
 - `--remove a.parquet` beside a new `a.parquet` is a replacement, and needs no `--append`. It can mean nothing else, and
   most of the tests and benchmarks are written so.
-- The same bytes from the same path under another `--base` are folded without asking. No guess is involved.
+- The very same file under another name is folded without asking: one from the same path under another `--base`, or one
+  with the same inode, time and bytes. The first design refused both, and read no inode. That stopped every job that moves
+  its files to `done/`, though no guess is involved. A file that is not proved to be the same is still refused.
 - An upsert of known bytes succeeds if it would change no row, so that a command can be run twice.
 - The first design let a table that began as an export take the originals again, since an export is plain files. 0.5.0
   left them out, so a migrated job would have doubled its table in silence. Such a table now asks for `--append` if a

@@ -193,6 +193,10 @@ class Gatherer {
       file.bytes = Bytes::kRenamed;
     } else {
       file.bytes = Bytes::kCopy;
+      for (const std::string& name : names) {
+        LACUNA_ASSIGN(const uint64_t identity, contents_.IdentityOf({name, id}));
+        if (identity != 0 && identity == IdentityOf(given)) file.bytes = Bytes::kRenamed;
+      }
     }
     return {};
   }
@@ -287,6 +291,11 @@ std::string SecondName(const StagedFile& file, std::string_view more) {
   return name.replace_filename(std::format("{}-{}{}{}", name.stem().native(),
                                            file.published_id().Hex().substr(0, kIdDigits), more,
                                            name.extension().native()));
+}
+
+uint64_t IdentityOf(const StagedFile& file) {
+  if (!file.source.is_absolute() || file.source.native().find("://") != std::string::npos) return 0;
+  return FastHash(std::format("{} {}", file.stamp.inode, file.stamp.modified_nanos));
 }
 
 bool IsNameOf(const StagedFile& file, const std::string& name) {

@@ -112,7 +112,7 @@ Status RecordFile(const Change& change, uint64_t version, const rules::File& fil
   // With --keep-name the path says nothing of the name, and a job may use it for any scope.
   const bool has_kept_name = more.term && !given.source.native().ends_with(published.name);
   if (!syncs && !has_kept_name) contents.NoteSource(published, given.source);
-  if (!syncs) contents.NoteComing(published, version);
+  if (!syncs) contents.NoteComing(published, version, IdentityOf(given));
   // An export's names are those of another table's files, whose rows it may have moved.
   if (given.exported && !more.term && !change.is_narrowed && !syncs) {
     contents.SetFold(published.name, rules::Fold());

@@ -128,6 +128,13 @@ Result<uint64_t> Contents::CameAt(const Published& file) {
   return note.empty() ? 0 : ByteReader(note).Varint();
 }
 
+Result<uint64_t> Contents::IdentityOf(const Published& file) {
+  LACUNA_ASSIGN(const std::string note, Note(CameKey(file)));
+  ByteReader in(note);
+  in.Varint();
+  return in.rest().empty() ? 0 : in.U64();
+}
+
 Result<std::optional<Fold>> Contents::OwnFoldOf(const std::string& name) {
   LACUNA_ASSIGN(const std::string note, Note(FoldKey(name)));
   if (note.empty()) return FindEarlierFold(tree_, pages_, name);
@@ -173,9 +180,11 @@ void Contents::NoteSource(const Published& file, const Path& source) {
   notes_[SourceKey(source)] = out.Take();
 }
 
-void Contents::NoteComing(const Published& file, uint64_t version) {
+void Contents::NoteComing(const Published& file, uint64_t version, uint64_t identity) {
   ByteWriter came;
   came.Varint(version);
+  came.U64(identity);
+  came.U8(0);
   notes_[CameKey(file)] = came.Take();
 }
 

@@ -73,6 +73,9 @@ class Contents {
   // The number of the version that last published the file, or 0 if none has noted it.
   Result<uint64_t> CameAt(const Published& file);
 
+  // What NoteComing() was last given for the file, or 0.
+  Result<uint64_t> IdentityOf(const Published& file);
+
   // Empty if the name is not folded, or if the file that it was folded into has gone.
   Result<std::optional<Fold>> FoldOf(const std::string& name);
   // Every name that starts so and has left or been folded, whether or not it is in use again.
@@ -82,7 +85,8 @@ class Contents {
   // A file of the version being drafted, whose id is loaded.
   void Add(const Published& file, Place place, Intent intent);
   void NoteSource(const Published& file, const Path& source);
-  void NoteComing(const Published& file, uint64_t version);
+  // The user's file keeps its `identity` when it is renamed. It is 0 if the file has none.
+  void NoteComing(const Published& file, uint64_t version, uint64_t identity);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // Without a fold, the name is only one of FormerNames().

@@ -87,7 +87,7 @@ Result<uint64_t> LastUntracedVersion(const format::Tree& tree, format::PageSourc
   LACUNA_ASSIGN(const auto notes, format::FindNotes(tree, pages, keys));
   uint64_t last = 0;
   for (size_t i = 0; i < files.size(); ++i) {
-    // Only 0.5.0 wrote more than the version.
+    // Earlier releases wrote only the version.
     ByteReader in(notes[i]);
     const uint64_t came_at = notes[i].empty() ? files[i].second.entry.written_at : in.Varint();
     const bool is_made_by_merge = notes[i].empty() && format::IsMergedName(files[i].first);

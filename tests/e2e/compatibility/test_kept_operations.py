@@ -13,7 +13,13 @@ def test_no_file_that_was_taken_out_returns(make_cluster, tmp_path):
     cluster.origin.destroy()
     shutil.move(tmp_path / "origin", cluster.origin.data)
     cluster.origin.start()
-    assert "can be read in two ways" in refusal(cluster, "commit", lake / "unclear")
-    cluster.run("commit", lake / "clear")
+    for name in ("unclear", "clear"):
+        assert "a release before 0.5.0" in refusal(cluster, "commit", lake / name)
+    vouched = ("publish", "t", "--staged", lake / "unclear", "--allow-duplicates")
+    assert "[place_in_doubt]" in refusal(cluster, *vouched)
+    cluster.run(*vouched, "--append")
     cluster.publish("t", lake / "days")
+    assert "[outside_scope]" in refusal(
+        cluster, "publish", "t", lake / "days", "--replace=3.parquet"
+    )
     assert cluster.host.rows("SELECT x FROM t") == [[30], [40], [6], [7]]

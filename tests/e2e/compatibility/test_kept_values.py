@@ -71,7 +71,7 @@ def test_they_are_found_after_a_compaction_has_merged_both(tmp_path, order):
             cluster.run("compact", table, *order)
             assert len(names(cluster, table)) == 1
             mend(cluster, table, *(("doubled_rows", f"{folder}{name}.parquet") for name in "ab"))
-            cluster.publish(table, lake / table)
+            cluster.publish(table, lake / table, "--copies=skip")
             assert values(cluster, table) == [1, 2, 3]
 
 

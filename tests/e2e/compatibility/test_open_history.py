@@ -1,4 +1,4 @@
-"""What 0.4.0 did not record, today's guards can't see.
+"""What 0.4.0 did not record is refused, except for its rollbacks.
 
 It needs 0.4.0's program in LACUNA_0_4_0, which `python -m bench.releases 846baee9` builds.
 """
@@ -16,7 +16,6 @@ OLD = os.environ.get("LACUNA_0_4_0")
 pytestmark = [
     pytest.mark.release_only,
     pytest.mark.skipif(not OLD, reason="LACUNA_0_4_0 is not set"),
-    pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 left no note of it"),
 ]
 
 
@@ -43,6 +42,7 @@ def test_a_correction_that_has_only_moved_is_not_applied_again(desk):
     desk.publish(job)
     publish = upgrade(desk)
     desk.write("fixes/second.parquet", id=[1], px=[20])
+    job += " --by-values --append"
     publish(job)
     first.rename(first.with_name("done.parquet"))
     publish(job)
@@ -56,6 +56,7 @@ def test_a_reload_does_not_double_a_file_that_stands_in_for_its_rows(desk):
     assert sorted(desk.column("id")) == [1, 2]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 left no note of it")
 def test_a_file_that_was_rolled_back_can_be_skipped(desk):
     desk.write("lake/wed/a.parquet", id=[3], px=[666])
     desk.publish("./lake")

@@ -181,7 +181,13 @@ def test_a_command_that_gives_up_a_page_is_not_committed_in_part(lake, tmp_path,
 def test_a_lost_correction_is_mended_and_undoes_no_later_one(cluster, tmp_path, flags, way):
     cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2, 3], v=[0, 0, 0]))
     before = set(blob_paths(cluster.origin, "*.file"))
-    monday = [write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]), "--upsert-by=id", *flags]
+    monday = [
+        write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]),
+        "--upsert-by=id",
+        "--by-values",
+        "--append",
+        *flags,
+    ]
     cluster.publish("t", *monday, *["--id=monday"] * (way == "with its first id"))
     [stored] = set(blob_paths(cluster.origin, "*.file")) - before
     cluster.publish("t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--upsert-by=id")

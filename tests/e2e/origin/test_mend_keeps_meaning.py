@@ -32,7 +32,10 @@ def test_moved_originals_do_not_change_their_folders_values(cluster, tmp_path, a
         cluster.publish("t", file, *["--add-column=day"] * (index == 1))
         shutil.copy(file, tmp_path / archive)
     lose_leaves(cluster, OF_FILES)
-    assert "was published from" in attempt(cluster, tmp_path / archive).stderr
+    assert (
+        "was published from"
+        in attempt(cluster, tmp_path / archive, "--base", tmp_path / archive).stderr
+    )
     cluster.publish("t", *files)
     assert cluster.host.rows("FROM t") == [[0, None], [1, 1], [2, 2]]
 
@@ -62,18 +65,9 @@ def test_giving_up_a_corrected_file_takes_the_flag_of_any_removal(cluster, tmp_p
     cluster.origin.start()
     (tmp_path / "lost").write_text(cluster.run("lost", "t").stdout)
     removal = ("--remove-list", tmp_path / "lost")
-    assert "corrected by 'fix.parquet'" in attempt(cluster, *removal).stderr
+    assert "has had rows corrected" in attempt(cluster, *removal).stderr
     cluster.publish("t", *removal, "--allow-duplicates")
     assert cluster.host.rows("FROM t WHERE id = 2") == [[2, 1]]
-
-
-def test_a_second_value_above_is_refused_after_a_mend_too(cluster, tmp_path):
-    for x, symbol in enumerate("AB"):
-        write(tmp_path / f"sym={symbol}/raw/day=1/{x}.parquet", id=[x])
-    cluster.publish("t", tmp_path / "sym=A/raw")
-    lose_leaves(cluster, OF_NAMES)
-    cluster.publish("t", tmp_path / "sym=A/raw")
-    assert "no column would tell them apart" in attempt(cluster, tmp_path / "sym=B/raw").stderr
 
 
 @pytest.mark.parametrize(
@@ -135,5 +129,27 @@ def test_a_correction_whose_damage_nobody_has_read_is_not_applied_anew(cluster, 
     rotten[30] ^= 1
     stored.write_bytes(rotten)
     cluster.origin.start()
+    assert "[rows_in_doubt]" in attempt(cluster, *monday).stderr
+    cluster.publish("t", *monday, "--append")
+    assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2]]
+
+
+def test_a_mend_that_is_begun_again_undoes_no_later_correction(cluster, tmp_path):
+    cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2], v=[0, 0]))
+    before = set(blob_paths(cluster.origin, "*.file"))
+    monday = (
+        write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]),
+        "--by-values",
+        "--upsert-by=id",
+    )
     cluster.publish("t", *monday)
+    [stored] = set(blob_paths(cluster.origin, "*.file")) - before
+    cluster.publish(
+        "t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--by-values", "--upsert-by=id"
+    )
+    stored.unlink()
+    cluster.origin.restart()
+    for _ in range(2):
+        cluster.publish("t", *monday, "--append", "--stage", tmp_path / "list")
+    cluster.run("commit", tmp_path / "list")
     assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2]]

@@ -146,7 +146,7 @@ def test_lost_names_are_made_again_however_a_file_is_stored(
     lose(cluster, lambda: leaves(cluster, NAMES_LEAF))
     (shutil.copy if keeps_original else shutil.move)(original, lake / "copy.parquet")
     write(lake / "d.parquet", x=[-2])
-    cluster.publish("t", lake)
+    cluster.publish("t", lake, "--copies=skip")
     assert cluster.host.rows("SELECT count(*) FROM t") == [[50_002]]
 
 
@@ -166,7 +166,7 @@ def test_no_lost_page_of_the_index_lets_a_copy_in(cluster, tmp_path):
         shutil.copytree(sound, origin.data)
         page.unlink()
         origin.start()
-        token = cluster.publish("t", lake)
+        token = cluster.publish("t", lake, "--copies=skip")
         assert cluster.host.rows("FROM t", at=token) == [[x] for x in range(50)]
 
 

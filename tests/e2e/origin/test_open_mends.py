@@ -28,25 +28,3 @@ def test_the_log_lists_the_versions_around_a_lost_root(cluster, append, tmp_path
     cluster.origin.start()
     head = cluster.publish("t", write(tmp_path / "a.parquet", x=[3]), "--replace-all")
     assert head[:12] in cluster.run("log", "t", check=False).stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first run has ended the loss")
-def test_a_mend_that_is_begun_again_undoes_no_later_correction(cluster, tmp_path):
-    cluster.publish("t", write(tmp_path / "day.parquet", id=[1, 2], v=[0, 0]))
-    before = set(blob_paths(cluster.origin, "*.file"))
-    monday = (
-        write(tmp_path / "monday.parquet", id=[1, 2], v=[1, 1]),
-        "--by-values",
-        "--upsert-by=id",
-    )
-    cluster.publish("t", *monday)
-    [stored] = set(blob_paths(cluster.origin, "*.file")) - before
-    cluster.publish(
-        "t", write(tmp_path / "tuesday.parquet", id=[2], v=[2]), "--by-values", "--upsert-by=id"
-    )
-    stored.unlink()
-    cluster.origin.restart()
-    for _ in range(2):
-        cluster.publish("t", *monday, "--stage", tmp_path / "list")
-    cluster.run("commit", tmp_path / "list")
-    assert cluster.host.rows("FROM t ORDER BY id") == [[1, 1], [2, 2]]

@@ -144,3 +144,15 @@ def test_a_compaction_keeps_the_order_of_rows(desk, between, px):
     desk.run("compact @")
     assert desk.column("id") == [1, 2, 3, 4, 5, 9]
     assert f"move rows past '{between}'" in desk.run("compact @").stderr
+
+
+@pytest.mark.parametrize(
+    "meanwhile", ["./later.parquet --replace-where id<3", "--delete-where id=2"]
+)
+def test_of_two_replacements_of_one_span_the_later_fails(desk, meanwhile):
+    desk.publish("--by-values")
+    with desk.slowly("publish @ ./fix.parquet --replace-where id<3") as slow:
+        desk.publish(meanwhile)
+        rows = desk.rows()
+    assert "[table_changed]" in slow.errors
+    assert desk.rows() == rows

@@ -90,20 +90,23 @@ ADDING = {
         rows 10 11 20 21 30 31 30 31""",
     "a new file with a removed one's bytes is asked about": f"""{DAYS}
         publish --remove mon/
-        mv lake/mon/a.parquet lake/thu/a.parquet
+        cp lake/mon/a.parquet lake/thu/a.parquet
+        rm lake/mon
         refused rows_in_doubt ./lake
         follow 2
         rows 20 21 30 31 10 11""",
     "a removed file stays out wherever it moves": f"""{DAYS}
         publish --remove mon/
         mv lake/mon lake/old
+        publish ./lake
+        cp lake/old/a.parquet lake/backup.parquet
         refused rows_in_doubt ./lake
         follow 1
         publish ./lake
         rows 20 21 30 31""",
     "a renamed folder is not replaced beside its old rows": f"""{DAYS}
         mv lake/tue lake/tuesday
-        publish ./lake --copies skip
+        publish ./lake
         rm lake/tuesday/a.parquet
         write lake/tuesday/b 20@1 22@1
         refused outside_scope ./lake --replace tuesday/
@@ -503,6 +506,21 @@ BY_VALUES = {
         refused outside_scope --remove tue/a.parquet
         publish --remove wed/a.parquet
         rows 10 11@1 20 21@1""",
+    "a rehearsal and a list judge a span as the command does": f"""{CORRECTED}
+        compact
+        write again 20@2
+        publish ./again.parquet --replace-where id//10=2 --dry-run
+        refused outside_scope ./again.parquet --replace-where id=21 --dry-run
+        publish ./again.parquet --replace-where id//10=2 --stage ./list
+        publish --staged ./list
+        rows 10 11@1 20@2 30 31""",
+    "the flags of 0.5.0 that traced rows change nothing": f"""{CORRECTED}
+        write lake/mon/a 10@2
+        refused outside_scope ./lake --replace mon/ --leave-moved-rows
+        refused outside_scope ./lake/mon --replace-list ./old.txt
+        follow 1 id<20
+        publish --remove wed/a.parquet --split-compacted
+        rows 10@2 20 21@1""",
     "a rewrite does not undo a later correction": f"""{CORRECTED}
         write sorted 11@1 10
         write fix 10@2
@@ -546,6 +564,8 @@ UPSERTS = {
         rows 10 11@1 20 21 30 31""",
     "a correction that was put away is not applied again": f"""{FIXES}
         mv fixes/1.parquet fixes/done/1.parquet
+        publish ./fixes --upsert-by id --append
+        cp fixes/done/1.parquet fixes/backup.parquet
         refused rows_in_doubt ./fixes --upsert-by id --append
         follow 1
         publish ./fixes --upsert-by id --append

@@ -114,6 +114,8 @@ class Table:
             rows = hour_of_ticks(hour, **options)
         path = save(self.folder / f"venue={new['venue']}/{hour}.parquet", rows)
         flags = [f"--remove=venue={old['venue']}/{hour}.parquet"] if old else []
+        if old and old["venue"] != new["venue"]:
+            flags += [f"--before=venue={old['venue']}/{hour}.parquet", "--allow-duplicates"]
         self.publish(path, f"--base={self.folder}", *flags)
 
     def publish(self, *arguments):
