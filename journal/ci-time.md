@@ -154,3 +154,19 @@ Of five runs of the release tests three passed, and all three under TSan did.
   It did not come again in some 17 minutes of repeats at a load of over 100, on 2 to 32 cores, nor with a worker delayed after its pieces or before its end. In the
   delayed runs the daemon killed 174 workers, and none had begun to answer. But one such query takes up to 211 MB of the 265 that workers have there. If it has just
   begun, and the others are each under 48 MB, `MemoryPlan::Victim` takes it before them. That is our best guess.
+
+## At 6,900 end-to-end tests
+
+CI took 31 to 37 minutes with a warm cache, and the aim is 20. In the last timed run, the release tests and each sanitized suite kept only 17 or 18 of the 32 cores
+busy. The builds and linters that filled the rest ran beside the tests that measure time or memory.
+
+| Option | Result |
+|---|---|
+| **The release tests run alone, five for every four cores** | No build or linter runs beside a test that measures. They come before the sanitizers' builds, so with an empty cache a failure shows early. |
+| **The two sanitized suites run side by side**, with the linters at idle priority | ASan's has half as many tests at once as cores, at a niceness of 5, since TSan's has most of the timeouts. We had refused this before, because crowded runs make tests race. It is the first thing to undo if they do. |
+| **Long tests start first** | Two tests of damaged ledgers took over 200 s each on a busy machine, for their 4,800 commits. One that starts late is the whole run's tail. |
+| **CI goes on after a failure** | One run shows all failures, and its output ends with them |
+| Ending waits in the harness | Little to gain. At a load of 56, a lone origin and its host start in 0.6 s and a tier in 3 s, and either stops in 0.1 s. `wait_settled` on a new tier takes 0.15 s. |
+| Sharing more clusters | Not done. The estimate above stands, at under a tenth of the release run. |
+
+The new schedule has not been timed on a quiet machine. From the processor time of the steps we expect 22 to 25 minutes, which would still miss the aim.
