@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "publish/change/refit.h"
+#include "publish/columns/unscaled_decimals.h"
 #include "publish/input/dropped_columns.h"
 
 namespace lacuna::publish {
@@ -15,6 +16,7 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
     for (format::Column& column : root.columns) column.type_chosen = false;
   }
   schema.Edit(change.columns, change.files, problems);
+  const std::vector<format::Column> edited = root.columns;
   const bool takes_export = change.replace_all && change.operation != kSyncOperation &&
                             std::ranges::any_of(files, &StagedFile::exported);
   const std::vector<format::Column> exported =
@@ -40,6 +42,9 @@ Result<std::vector<format::FileEntry>> AdmitFiles(Table& table, format::Root& ro
            !problems.Check(file->source.native(), schema.Admit(*file));
   });
   problems.Check("the table's files", schema.CarryBounds(staying));
+  if (!change.declared_columns)
+    problems.Check("the table's files",
+                   RefuseUnscaledDecimals(table, edited, root.columns, staying));
   Problems folders;
   if (!change.declared_columns)
     schema.FitPartitionColumns(files, change.partition_types, staying, folders);

@@ -284,3 +284,15 @@ def test_a_job_goes_on_and_its_earlier_times_become_instants(earlier, tmp_path, 
     annotated.write_legacy_instants(tmp_path / "lake" / kind / "b.parquet", x=2)
     earlier.publish(kind, tmp_path / "lake" / kind)
     assert opens_at(earlier, kind, "America/New_York") == [["09:30"]] * 2
+
+
+def test_a_decimal_does_not_join_those_that_lost_their_scale(earlier, tmp_path):
+    folder = tmp_path / "lake/logical"
+    write(folder / "b.parquet", x=[2], v=[Decimal("99.75")])
+    before = heads(earlier)
+    message = refusal(earlier, "publish", "logical", folder)
+    assert "a.parquet without their scale" in message and "`lacuna check logical`" in message
+    assert heads(earlier) == before
+    earlier.publish("logical", folder / "a.parquet", "--remove=a.parquet")
+    earlier.publish("logical", folder)
+    assert values(earlier, "logical", "v::TEXT") == ["101.25", "99.75"]
