@@ -5,6 +5,7 @@
 #include <charconv>
 #include <csignal>
 #include <cstdlib>
+#include <filesystem>
 #include <set>
 
 #include "base/mutex.h"
@@ -157,11 +158,23 @@ Status RunShare(PublisherSession& session, sync::Store& store, const std::string
   return {};
 }
 
+// For the source `lake`, both `./open.parquet` and `lake/open.parquet` are `open.parquet`.
+std::set<std::string> NamesBelow(const std::string& source, const std::set<std::string>& paths) {
+  const std::string folder = (std::filesystem::path(source) / "").lexically_normal();
+  std::set<std::string> names;
+  for (const std::string& path : paths) {
+    const std::string name = std::filesystem::path(path).lexically_normal();
+    names.insert(name.starts_with(folder) ? name.substr(folder.size()) : name);
+  }
+  return names;
+}
+
 Status RunSync(PublisherSession& session, SyncArguments& arguments) {
   publish::PublishRequest& settings = arguments.options.settings;
   if (!arguments.sort.keys.empty()) settings.sort_by = arguments.sort.keys;
   settings.row_group_rows = arguments.sort.row_group_rows;
   if (arguments.source.empty()) throw CLI::RequiredError("SOURCE");
+  arguments.options.growing = NamesBelow(arguments.source, arguments.options.growing);
   std::string url = arguments.source;
   if (arguments.iceberg_catalog.empty()) {
     LACUNA_ASSIGN(url, sync::NormalUrl(url));

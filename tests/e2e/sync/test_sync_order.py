@@ -212,6 +212,16 @@ def test_a_file_that_is_closed_by_renaming_goes_before_the_next_of_its_name(lake
 
 
 @on_disk
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a recorder's renames")
+def test_parts_that_are_numbered_again_stay_in_the_order_of_their_names(lake):
+    for days in ([3, 4], [1, 2, 3, 4]):
+        for number, day in enumerate(days):
+            lake.put(f"part-{number}.parquet", parquet(x=[day]))
+        lake.sync()
+    assert in_order(lake) == [1, 2, 3, 4]
+
+
+@on_disk
 def test_a_growing_file_moves_only_when_it_changes(lake):
     for x, name in enumerate(["a", "current"]):
         lake.put(f"{name}.parquet", parquet(x=[x]))
@@ -225,6 +235,16 @@ def test_a_growing_file_moves_only_when_it_changes(lake):
     assert in_order(lake, "--growing=current.parquet") == [-1, 2, 3]
     mistyped = lake.cluster.run("sync", lake.name, lake.url, "--growing=curent.parquet")
     assert "no file 'curent.parquet'" in mistyped.stderr
+
+
+@both
+@pytest.mark.parametrize("path", ["./current.parquet", "{source}/current.parquet"])
+def test_a_growing_file_may_be_named_by_its_path(lake, path):
+    lake.put("current.parquet", parquet(x=[1]))
+    lake.sync()
+    lake.put("closed.parquet", parquet(x=[1, 2]))
+    lake.put("current.parquet", parquet(x=[3]))
+    assert in_order(lake, "--growing", path.format(source=lake.url)) == [1, 2, 3]
 
 
 @on_disk
