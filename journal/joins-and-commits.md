@@ -33,6 +33,9 @@ domains, the join of an origin that started with a whole ledger always counts.
 
 0.5.0 would drop the mark, so it is written only after the switch to rules 3. Until then a join counts as before.
 
+With 1,500 files on nine origins at three sites 60 ms apart, in one run on a busy machine, an append took 4.2 s with all well, and 4.0 s just after
+the replacement, with 344 copies still missing.
+
 ## What stays as it was
 
 A file that has lost a copy has two until repair reaches it, with or without a join, and the status says so. In a tier of three, forgetting

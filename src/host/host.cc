@@ -93,7 +93,7 @@ FolderLayout HostLayout() {
   return {.node = "host",
           .proofs = {{"floor.a"}, {"floor.b"}, {"lock", "mirror"}, {"presence.db", "mirror"}},
           .names = {"spill", "definitions", "presence.db*", "pinned", "pins.[ab]", "partials",
-                    "origins", "backlog", "follows", "habits", "spread"}};
+                    "origins", "backlog", "follows", "habits", "spread", "known_tiers*"}};
 }
 
 class RunningHost final : public Host {

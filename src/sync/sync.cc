@@ -190,8 +190,8 @@ class Attempt {
       format::Root asked = root_;
       if (const std::optional<bool> mark = options_.settings.mark)
         asked.properties[publish::kMarksProperty] = *mark ? publish::kMarksOn : publish::kMarksOff;
-      LACUNA_ASSIGN(const auto means, publish::MeansOf(table_, asked, publish::Means::kMark));
-      if (means == publish::Means::kMark) lost_.AllowMarks();
+      if (publish::MeansOf(asked, publish::Means::kMark) == publish::Means::kMark)
+        lost_.AllowMarks();
     }
     if (!target_.lineage) difference_.RenewNotesWithoutTimes(target_.files);
     // Such notes went by ETags alone, which prove nothing if all objects have the same one.

@@ -10,3 +10,5 @@ origins still run 0.4.0. Later commits fail with "the root has format 4", depend
 **Cost.** Such a restore is refused whole, after its uploads. It names the table, so the others can be restored by name.
 
 **Test.** The last in tests/e2e/compatibility/test_upserts_during_an_upgrade.py. It needs 0.4.0's program.
+
+That test was removed once an origin refused to work beside 0.4.0, which tests/e2e/compatibility/test_old_origins.py checks.

@@ -14,3 +14,5 @@ such a commit is refused, and `cluster status` says why. Afterwards 0.4.0 refuse
 back to 0.4.0.
 
 **Test.** tests/e2e/compatibility/test_upserts_during_an_upgrade.py, which needs 0.4.0's program.
+
+That test was removed once an origin refused to work beside 0.4.0, which tests/e2e/compatibility/test_old_origins.py checks.

@@ -57,7 +57,7 @@ struct Backlog {
 };
 
 // What an origin answers a ping with: `status`, whether it is full, its clock, and its disk's pace.
-// An origin that the tier has forgotten also gets the roster that says so.
+// An origin that the tier may have forgotten also gets the roster.
 std::string EncodePingReply(const net::OriginStatus& status, bool full, const ClockReading& clock,
                             Duration sync_time = {}, const Backlog& backlog = {},
                             std::optional<Roster> roster = {});
@@ -136,11 +136,11 @@ class Peers {
   void PingRestarting();
   // Pings all if Lookout says so, and returns whether it did. Call it often, on another thread.
   bool PingIfAlarmed();
-  // Takes in the body of another origin's ping, and returns whether the tier has forgotten that
-  // origin.
+  // Takes in the body of another origin's ping. Returns whether that origin needs the roster,
+  // because it is forgotten, or may have been forgotten and readmitted without knowing it.
   bool NotePinged(std::string_view body);
-  // The merged rosters with which others have answered pings since the last call, because they have
-  // forgotten this origin. Empty if none has.
+  // The rosters with which others have answered pings since the last call, merged. Empty if none
+  // has.
   Roster TakeDismissals();
   bool IsUp(const std::string& address) const;
   // It is up, and worth waiting for (wellness.h). Ask the others only when the well are too few.

@@ -16,9 +16,6 @@ inline constexpr const char* kMarksOff = "off";
 
 // What the table has chosen, or else `usual`.
 Means MeansOf(const format::Root& root, Means usual);
-inline Result<Means> MeansOf(Table& /*table*/, const format::Root& root, Means usual) {
-  return MeansOf(root, usual);
-}
 
 // Whether the user's file, of that many rows, is stored by itself with each row in its place.
 Result<bool> KeepsRowNumbers(Table& table, const format::NamedFile& file, uint64_t rows);

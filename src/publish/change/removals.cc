@@ -45,8 +45,7 @@ void NoteKeysWithoutRows(const format::KeySet& keys, std::span<const uint32_t> m
 
 Result<Deletion> DeleteChosenRows(Table& table, const format::Root& root, const Change& change,
                                   const Workspace& workspace) {
-  LACUNA_ASSIGN(const Means means,
-                MeansOf(table, root, change.upserts() ? Means::kMark : Means::kErase));
+  const Means means = MeansOf(root, change.upserts() ? Means::kMark : Means::kErase);
   LACUNA_ASSIGN(const RowChoice choice, change.chooser->Choose(root, change));
   LACUNA_ASSIGN(Deletion deletion, change.remover->Delete(root, choice, means));
   if (change.upserts())
