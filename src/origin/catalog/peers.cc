@@ -67,6 +67,10 @@ bool IsEndless(const Peers::Patience& patience) {
   return !patience.timeout && patience.silence == Peers::kLongestSilence;
 }
 
+bool MayBeOneTier(const std::set<std::string>& ids, const std::set<std::string>& others) {
+  return ids.empty() || others.empty() || std::ranges::find_first_of(ids, others) != ids.end();
+}
+
 Error NoAnswer(const std::string& address, const Error& cause) {
   return Fail(Code::kUnavailable, Reason::kNoAnswer, "origin {} does not answer{}", address,
               cause.code == Code::kCancelled ? "" : ": " + cause.message);
@@ -305,7 +309,10 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   if (!status || !extras || !extras->clock) return;
   NoteClock(address, status->time_ms, asked);
   MutexLock lock(mutex_);
-  if (extras->roster) dismissals_.Merge(*extras->roster);
+  // A member's address may have gone to another tier, whose roster must not enter this ledger.
+  if (extras->roster && MayBeOneTier(extras->roster->ids, identity_.ids)) {
+    dismissals_.Merge(*extras->roster);
+  }
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
   liveness.adrift_since = liveness.adrift_since.value_or(asked);
