@@ -244,6 +244,7 @@ void PrintError(const Error& error) {
 }
 
 int RunProgram(CLI::App& app, int argc, char** argv) {
+  ReserveStandardStreams();
   // A closed socket or pipe must be an error for the code that writes to it.
   std::signal(SIGPIPE, SIG_IGN);
   // So must a file that passes the limit of `ulimit -f`.

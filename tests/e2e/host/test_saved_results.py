@@ -68,3 +68,12 @@ def test_csv_is_stored_in_a_folder_that_takes_writes_only_in_order(host, tmp_pat
         done = redirect(host, folder.path / "a.csv", "query", f"FROM range({rows})", "--format=csv")
     assert done.returncode == 0, done.stderr
     assert folder.stored["a.csv"].decode().split() == ["range", *map(str, range(rows))]
+
+
+@pytest.mark.parametrize("format", ["table", "csv", "json", "arrow", "parquet"])
+def test_a_result_does_not_go_to_the_socket_that_took_a_closed_outputs_number(host, format):
+    query = [LACUNA, "query", "FROM saved", f"--format={format}", "--config", host.config]
+    done = subprocess.run(
+        ["sh", "-c", 'exec "$@" >&-', "sh", *query], capture_output=True, text=True, timeout=120
+    )
+    assert done.returncode == 1 and "can't write to standard output" in done.stderr
