@@ -50,6 +50,7 @@ fails. A window join gets the plain cast too, unless the table's bounds show far
 PostgreSQL compares in 64 bits, so `px = 0.1` finds nothing. DuckDB rounds the constant, so `px = 612345.01` finds
 612345.0. The first breaks filters that work today, and the second is a wrong row. So a constant stands for the nearest
 `FLOAT` only if that `FLOAT`, printed to as many places, is the constant. Any other is compared in 64 bits, and both prune.
+The engine makes a subquery of `px = ANY ([0.1])`, so the patch gives that constant list to the same rule.
 
 ## What stays rounded
 
@@ -64,13 +65,13 @@ is sent as 1.50, and SQL leaves the scale of a quotient open. [The port's page](
 ## Durations
 
 PostgreSQL makes days of a difference of times, and adds days by the calendar. A `DURATION` is one count of nanoseconds,
-so it can't know which of its hours PostgreSQL would call days. It is now elapsed time in both dialects: its cast to
-`INTERVAL` and its text have only hours, and months fail in the cast to it. No guard is then needed.
+so it can't know which of its hours PostgreSQL would call days. It is now elapsed time in both dialects: it is
+added to a time as hours, its text has only hours, and months fail in the cast to it. No guard is then needed.
 
-The first design sent the fields through that cast too, which would have turned `extract(day FROM b - a)` into 0 without
-a word. So fields still count each 24 hours as a day. The first build forgot `extract(day FROM (b - a)::INTERVAL)`, which 0.5.0's own
-messages recommended, and the day of `date_trunc('day', b - a)`. Both gave 0, as a tester found. Now `date_trunc` gives the days
-that it is asked for, and a field that is read directly from the cast is the duration's. A column made by the cast has only hours.
+Its cast to `INTERVAL` counts each 24 hours as a day, as in 0.5.0. The first build gave only hours there too, so
+`extract(day FROM (b - a)::INTERVAL)`, which 0.5.0's own messages recommended, became 0 without a word. A special case mended a field
+that was read directly from the cast, and left 0 for a CTE's column that the cast had made. So the days went back into the cast, and
+the special cases are gone. The price is that the cast of a sum or a multiple can have a day where PostgreSQL keeps hours.
 
 ## What the first build got wrong
 

@@ -10,7 +10,6 @@
 #include "query/postgres/zone_names.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
-#include "query/types/time/parts.h"
 
 namespace lacuna::query::postgres {
 namespace {
@@ -45,7 +44,7 @@ ExpressionPtr YearOf(duck::ClientContext& context, ExpressionPtr time) {
 
 // A difference of nanoseconds has the fields that one of microseconds has.
 void GiveFieldsToDuration(Use& use) {
-  if (use.Type(1) == DurationType()) use.arguments[1] = Call(use.context, kInDays, use.Take(1));
+  if (use.Type(1) == DurationType()) use.Cast(1, LogicalType::INTERVAL);
 }
 
 }  // namespace
@@ -107,7 +106,7 @@ ExpressionPtr Truncation(Use& use) {
   const auto field = FieldOf(use);
   if (field == DatePartSpecifier::CENTURY || field == DatePartSpecifier::MILLENNIUM)
     throw duck::NotImplementedException("date_trunc to a century or a millennium");
-  if (use.Type(1) == DurationType()) return use.Plain();
+  GiveFieldsToDuration(use);
   if (use.Type(1).id() == LogicalTypeId::DATE) use.Cast(1, LogicalType::TIMESTAMP_TZ);
   if (field == DatePartSpecifier::DECADE && use.Type(1).id() != LogicalTypeId::INTERVAL) {
     ExpressionPtr year = InCommonEra(use.context, YearOf(use.context, CopyOf(*use.arguments[1])));

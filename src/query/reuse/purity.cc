@@ -21,7 +21,6 @@ using Names = std::set<std::string_view>;
 bool IsPureFunction(const std::string& name) {
   // clang-format off
   static const Names kPure = {
-      "__in_days",
       "+", "-", "*", "/", "//", "%", "**", "^", "&", "|", "~", "<<", ">>", "xor", "abs", "@",
       "add", "subtract", "multiply", "divide", "mod", "ceil", "ceiling", "floor", "round", "trunc",
       "sign", "sqrt", "cbrt", "exp", "ln", "log", "log2", "log10", "pow", "power", "least",

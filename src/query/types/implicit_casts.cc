@@ -21,7 +21,6 @@
 #include "query/types/file_types.h"
 #include "query/types/nested_parts.h"
 #include "query/types/time/digits.h"
-#include "query/types/time/parts.h"
 #include "query/types/time/text.h"
 
 namespace lacuna::query {
@@ -379,18 +378,6 @@ bool CountsUnitsBetween(std::string_view name) {
   return name == "date_diff" || name == "datediff" || name == "date_sub" || name == "datesub";
 }
 
-// `extract(day FROM (b - a)::INTERVAL)` is the duration's day, though that cast gives only hours.
-void ReadFieldsOfDuration(ClientContext& context, std::string_view function, ExpressionPtr& span) {
-  static const std::set<std::string_view> kNames = {
-      "day", "dayofmonth", "hour", "date_part", "datepart", "date_trunc", "datetrunc"};
-  if (span->return_type != LogicalType::INTERVAL || !kNames.contains(function) ||
-      span->GetExpressionClass() != ExpressionClass::BOUND_CAST) {
-    return;
-  }
-  ExpressionPtr& source = span->Cast<BoundCastExpression>().child;
-  if (source->return_type == DurationType()) span = Call(context, kInDays, std::move(source));
-}
-
 class Rules final : public duck::ImplicitCasts {
  public:
   void SetVariant(ClientContext& context, BoundCastExpression& cast,
@@ -417,7 +404,6 @@ class Rules final : public duck::ImplicitCasts {
 
   void Prepare(ClientContext& context, const std::string& function,
                Arguments& arguments) const override {
-    if (!arguments.empty()) ReadFieldsOfDuration(context, function, arguments.back());
     if (arguments.size() == 3 && CountsUnitsBetween(function)) {
       KeepTimeOfDay(context, arguments[1], *arguments[2]);
       KeepTimeOfDay(context, arguments[2], *arguments[1]);

@@ -725,3 +725,24 @@ def test_a_month_does_not_become_30_days_beside_nanoseconds(pair, sql, is_refuse
 )
 def test_floats_round_where_the_manual_says_and_as_in_postgresql(pair, value, stated):
     assert [db.execute(f"SELECT {value}").fetchall() for db in pair] == [[(stated,)]] * 2
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT a + (b - a)::interval, ((b - a) * 2)::interval > '0' FROM times",
+        "SELECT a + d::interval, d > '0' FROM (SELECT a, b - a AS d FROM times) s",
+        "SELECT a + d, extract(day FROM d) FROM (SELECT a, (b - a)::interval AS d FROM times) s",
+        "SELECT a + ((b - a) / 2)::interval, true FROM times",
+        "SELECT a + ((b + INTERVAL '23 hours' - a) / 2)::interval, true FROM times",
+        "SELECT a + extract(hour FROM b) * INTERVAL '1 hour', ((b - a) * 2)::interval > '0' FROM times",
+        "SELECT min(a) + INTERVAL '1 day', avg(b - a)::interval > '0' FROM times",
+        "SELECT a + INTERVAL '1 day', d > '0' FROM times, (SELECT sum(b - a)::interval AS d FROM times) s",
+    ],
+)
+def test_days_that_are_known_are_added_beside_a_cast_of_nanoseconds(pair, sql):
+    whole = "WITH times AS (SELECT TIMESTAMPTZ '2027-03-13 15:00Z'::{0} a, TIMESTAMPTZ '2027-03-15 15:00Z'::{0} b) SELECT x::timestamptz::text, y FROM ({1}) r(x, y)"
+    assert_alike(pair, "SET TIME ZONE 'America/New_York'")
+    kinds = zip(pair, ("TIMESTAMPTZ_NS", "timestamptz"), strict=True)
+    ours, real = (answer(db, whole.format(kind, sql)) for db, kind in kinds)
+    assert ours == real != REFUSED

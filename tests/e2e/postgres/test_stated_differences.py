@@ -27,6 +27,14 @@ def text_of(db, sql):
     return db.execute(sql).pgresult.get_value(0, 0).decode()
 
 
+def hours_passed(db, zone, sql):
+    """From the time `a` to the one that `sql` gives."""
+    db.execute(f"SET TimeZone = '{zone}'")
+    passed = "extract(epoch FROM x::timestamptz) - extract(epoch FROM a::timestamptz)"
+    ((seconds,),) = db.execute(f"{TIMES} SELECT {passed} FROM ({sql}) r(x), times").fetchall()
+    return seconds / 3600
+
+
 def test_a_number_has_postgresqls_value_with_its_columns_places(db):
     assert text_of(db, "SELECT x FROM (VALUES (1.5), (1.25)) t(x)") == "1.50"
     assert text_of(db, "SELECT 1 / 3.0") == "0." + "3" * 20
@@ -58,29 +66,35 @@ def test_json_has_postgresqls_value_in_another_spelling(db):
         ("SELECT a + (b - a) FROM times", 48),
         ("SELECT (b - a) + a FROM times", 48),
         ("SELECT b - (b - a) FROM times", 0),
-        ("SELECT a + (b - a)::interval FROM times", 48),
         ("SELECT a::timestamptz + (b - a) FROM times", 48),
         ("SELECT a + ((b - a) * 2)::text::interval FROM times", 96),
         ("SELECT a + ((b - a) - INTERVAL '30 hours') FROM times", 18),
         ("SELECT a + (INTERVAL '2 days' - (b - a) / 4) FROM times", 36),
-        ("SELECT a + ((b - a) * 0.375 * 2)::interval FROM times", 36),
-        ("SELECT a + (ARRAY[b - a]::interval[])[1] FROM times", 48),
-        ("SELECT d::interval + a FROM (SELECT a, 2 * ((b - a) / 4) AS d FROM times) s", 24),
-        ("SELECT min(a) + sum((b - a) / 4)::interval FROM times, generate_series(1, 3)", 36),
         ("SELECT min(a) + percentile_cont(0.5) WITHIN GROUP (ORDER BY b - a) FROM times", 48),
         ("SELECT max(g) FROM times, generate_series(a, b, (b - a) / 2) s(g)", 48),
         ("SELECT min(a) + INTERVAL '24 hours' FROM times HAVING avg(b - a)::interval > '0'", 24),
     ],
 )
 def test_a_span_of_nanoseconds_is_elapsed_time(db, zone, sql, hours):
-    db.execute(f"SET TimeZone = '{zone}'")
-    passed = "extract(epoch FROM x::timestamptz) - extract(epoch FROM a::timestamptz)"
-    assert db.execute(f"{TIMES} SELECT {passed} FROM ({sql}) r(x), times").fetchall() == [
-        (hours * 3600,)
-    ]
+    assert hours_passed(db, zone, sql) == hours
 
 
-@pytest.mark.parametrize(("cast", "rest"), [("", ".000000000"), ("::interval", ""), ("::text", "")])
+@pytest.mark.parametrize(("zone", "lost"), [("America/New_York", 1), ("UTC", 0)])
+@pytest.mark.parametrize(
+    ("sql", "hours"),
+    [
+        ("SELECT a + (b - a)::interval FROM times", 48),
+        ("SELECT a + ((b - a) * 0.375 * 2)::interval FROM times", 36),
+        ("SELECT a + (ARRAY[b - a]::interval[])[1] FROM times", 48),
+        ("SELECT d::interval + a FROM (SELECT a, 2 * ((b - a) / 4) AS d FROM times) s", 24),
+        ("SELECT min(a) + sum((b - a) / 4)::interval FROM times, generate_series(1, 3)", 36),
+    ],
+)
+def test_its_cast_to_an_interval_has_days_of_the_calendar(db, zone, lost, sql, hours):
+    assert hours_passed(db, zone, sql) == hours - lost
+
+
+@pytest.mark.parametrize(("cast", "rest"), [("", ".000000000"), ("::text", "")])
 def test_it_is_written_without_days(db, cast, rest):
     assert text_of(db, f"{TIMES} SELECT ((b - a) * 0.625){cast} FROM times") == "30:00:00" + rest
 

@@ -44,7 +44,8 @@ def test_a_value_is_passed_on_whole_or_fails(shared_cluster, column, fits, shown
         ("d::VARCHAR", "30:00:00.000000001"),
         ("(-d)::VARCHAR", "-30:00:00.000000001"),
         ("d::VARCHAR::DURATION = d", True),
-        ("d::INTERVAL::VARCHAR", "30:00:00"),
+        ("d::INTERVAL::VARCHAR", "1 day 06:00:00"),
+        ("(SELECT [day(span), hour(span)] FROM (SELECT d::INTERVAL AS span))", [1, 6]),
         ("date_trunc('day', d)::VARCHAR", "1 day"),
         (
             "[day(date_trunc('day', d)), extract(day FROM d::INTERVAL), hour(d::INTERVAL)]",
@@ -52,7 +53,8 @@ def test_a_value_is_passed_on_whole_or_fails(shared_cluster, column, fits, shown
         ),
         ("date_trunc('day', d::INTERVAL)::VARCHAR", "1 day"),
         ("[day(d), hour(d), extract(day FROM d), date_part(['hour'], d).hour]", [1, 6, 1, 6]),
-        ("(start + d::INTERVAL)::VARCHAR", "2027-03-14 17:00:00-04"),
+        ("(start + d)::TIMESTAMPTZ::VARCHAR", "2027-03-14 17:00:00-04"),
+        ("(start + d::INTERVAL)::VARCHAR", "2027-03-14 16:00:00-04"),
         ("[d < INTERVAL 1 MONTH, d < '1000 years', d * 24 > INTERVAL 1 MONTH]", [True] * 3),
     ],
 )

@@ -111,6 +111,7 @@ def test_a_sum_of_sizes_times_prices_is_exact(host):
         "(1, px) = (1, cost)",
         "[px] = [cost]",
         "px IN [cost]",
+        "px = ANY ([cost])",
         "list_position([px], cost) = 1",
         "list_has_any([px], [cost])",
         "MAP {cost: true}[px]",
@@ -138,6 +139,9 @@ def test_a_decimal_column_is_compared_whole(host, test):
         ("px IN (0.1, 612345.01)", [], ["0.10"]),
         ("px IN [0.1, 612345.01]", [], ["0.10"]),
         ("px IN ?", [[0.1, 612345.01]], ["0.10"]),
+        ("px = ANY ([0.1])", [], ["0.10"]),
+        ("px = ANY (?)", [[0.1, 612345.01]], ["0.10"]),
+        ("px IN (SELECT unnest(?))", [[0.1, 612345.01]], ["0.10"]),
     ],
 )
 def test_a_constant_stands_only_for_the_float_that_it_names_and_prunes(host, test, params, costs):
@@ -162,6 +166,15 @@ def test_a_constant_stands_only_for_the_float_that_it_names_and_prunes(host, tes
 )
 def test_a_constant_does_the_same_inside_a_nested_value(host, test):
     assert host.rows(f"SELECT cost::VARCHAR FROM marks WHERE {test}") == [["0.10"]]
+
+
+@pytest.mark.parametrize("sign", ["=", "<>", "<", "<=", ">", ">="])
+@pytest.mark.parametrize("items", [["0.1"], ["0.1", "612345.01"], ["0.1", "100.25", "NULL"]])
+def test_any_and_all_of_a_list_compare_as_its_constants_do(host, sign, items):
+    for word, joint in (("ANY", " OR "), ("ALL", " AND ")):
+        each = joint.join(f"px {sign} {item}" for item in items)
+        rows = host.rows(f"SELECT px {sign} {word} ([{', '.join(items)}]), {each} FROM marks")
+        assert len(rows) == 3 and all(whole == one_by_one for whole, one_by_one in rows)
 
 
 @pytest.mark.parametrize(

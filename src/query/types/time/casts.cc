@@ -275,13 +275,14 @@ bool TextToDuration(Vector& source, Vector& result, idx_t count, CastParameters&
   return fitter.all_fitted();
 }
 
-// The result has no days, which would be added to a time by the calendar.
+// Each 24 hours become a day, as in a difference of microseconds: 30 hours are `1 day 06:00:00`.
 bool DurationToInterval(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
   Fitter fitter(parameters, kLongDurationMessage);
   UnaryExecutor::ExecuteWithNulls<int64_t, duck::interval_t>(
       source, result, count, [&](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
         if (IsInfinite(nanos)) fitter.Fail("an INTERVAL can't be infinite", valid, row);
-        return duck::interval_t{0, 0, nanos / kNanosPerMicro};
+        return duck::interval_t{0, static_cast<int32_t>(nanos / kDayNanos),
+                                nanos % kDayNanos / kNanosPerMicro};
       });
   return fitter.all_fitted();
 }

@@ -85,35 +85,11 @@ void ClockField(DataChunk& in, ExpressionState& state, Vector& out) {
       });
 }
 
-// For the fields of a duration, which are those of a difference of microseconds: 30 hours have the
-// day 1 and the hour 6.
-void SplitIntoDays(DataChunk& in, ExpressionState& /*state*/, Vector& out) {
-  duck::UnaryExecutor::ExecuteWithNulls<int64_t, duck::interval_t>(
-      in.data[0], out, in.size(), [](int64_t nanos, duck::ValidityMask& valid, idx_t row) {
-        if (IsInfinite(nanos)) valid.SetInvalid(row);
-        return duck::interval_t{0, static_cast<int32_t>(nanos / kDayNanos),
-                                nanos % kDayNanos / kNanosPerMicro};
-      });
-}
-
-// The duration is the last argument.
+// The duration is the last argument. OnMicros would read a literal's text as an interval, which
+// does not carry hours into days.
 ExpressionPtr BindFieldOfDuration(Input& input) {
-  input.children.back() = Call(input.context, kInDays, std::move(input.children.back()));
+  input.children.back() = CastTo(input, input.children.back(), LogicalType::INTERVAL);
   return Call(input.context, NameOf(input), std::move(input.children));
-}
-
-void RegisterFieldsOfDurations(duck::ExtensionLoader& loader) {
-  const LogicalType& duration = DurationType();
-  const LogicalType text = LogicalType::VARCHAR;
-  loader.RegisterFunction(
-      ScalarFunction(kInDays, {duration}, LogicalType::INTERVAL, SplitIntoDays));
-  for (const char* name : {"day", "dayofmonth", "hour"})
-    loader.AddFunctionOverload(
-        Replaced(name, {duration}, LogicalType::BIGINT, BindFieldOfDuration));
-  for (const char* name : {"date_trunc", "datetrunc"}) {
-    loader.AddFunctionOverload(
-        Replaced(name, {text, duration}, LogicalType::INTERVAL, BindFieldOfDuration));
-  }
 }
 
 ExpressionPtr BindDatePart(Input& input) {
@@ -348,7 +324,6 @@ void RegisterDistances(duck::ExtensionLoader& loader, const LogicalType& time) {
 
 void RegisterTimeFunctions(duck::ExtensionLoader& loader) {
   RegisterFields(loader);
-  RegisterFieldsOfDurations(loader);
   RegisterDistances(loader, TimeNanosType());
   for (const LogicalType& time : NanoTimestampTypes()) {
     RegisterBuckets(loader, time);

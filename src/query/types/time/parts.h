@@ -23,10 +23,6 @@ void RegisterTimeQuantiles(duck::ExtensionLoader& loader);
 // is.
 void TakeFarTimes(duck::BoundCastInfo& cast, CastVariant variant);
 
-// The function that makes an INTERVAL of a DURATION, with each 24 hours as a day. It is only for
-// reading fields, since such a day would be added by the calendar.
-inline constexpr const char* kInDays = "__in_days";
-
 // The query's zone, or UTC where DuckDB casts outside any query.
 const Zone& ZoneOf(duck::optional_ptr<duck::ClientContext> context);
 
