@@ -24,6 +24,7 @@
 #include "format/parquet/fields.h"
 #include "format/parquet/thrift.h"
 #include "mend/reencode.h"
+#include "mend/without_columns.h"
 #include "publish/export/export_paths.h"
 #include "publish/export/live_files.h"
 #include "publish/export/wide_differences.h"
@@ -210,6 +211,8 @@ class Exporter {
       const std::vector<format::ExportColumn> columns = ColumnsOf(live_.EntryOf(i), &footer);
       metadata_.Survey(footer, columns);
       if (!AreTheFilesOwn(columns, footer) || MayHaveFarInt96(footer)) return {};
+      // A copy would pass, in any table, for its original, which has the dropped columns too.
+      if (!mend::LeftOutOf(footer).empty() && mend::SourceOf(footer) != footer.id()) return {};
       LACUNA_ASSIGN(const bool is_wide, HasWideDifferences(live, i));
       if (is_wide) return {};
       if (const auto seen = TypesForOthers(footer.file_metadata_thrift())) types[i] = Sha256(*seen);

@@ -101,7 +101,7 @@ def test_every_way_in_reads_a_logical_type(cluster, table, path, tmp_path, way):
         log = Log(path.parent, field("v", "decimal(9,2)"))
         log.commit(log.add(path.name))
     commands = {
-        "upsert": ["publish", table, path, "--upsert-by=v"],
+        "upsert": ["publish", table, path, "--upsert-by=v", "--by-values"],
         "keys": ["publish", table, "--delete-keys", path],
     }
     cluster.run(*commands.get(way, ["sync", table, path.parent]))

@@ -55,7 +55,7 @@ def dropped(cluster, tmp_path):
 
 @pytest.mark.parametrize(
     "flags",
-    [[], ["--keep-encoding"], ["--sort-by=x"], ["--upsert-by=x"], ["--replace-all"]],
+    [[], ["--keep-encoding"], ["--sort-by=x"], ["--upsert-by=x", "--by-values"], ["--replace-all"]],
     ids=str,
 )
 def test_a_later_file_is_stored_without_it(dropped, tmp_path, flags):
@@ -229,3 +229,13 @@ def test_originals_mend_a_lost_page_with_files_from_both_sides(dropped, tmp_path
     dropped.origin.start()
     dropped.publish("t", tmp_path / "lake")
     assert (stored(dropped), values(dropped, "t")) == (before, [1, 2])
+
+
+def test_an_export_without_it_does_not_pass_for_the_original(dropped, tmp_path):
+    original = trades(tmp_path / "other/2.parquet", 2)
+    dropped.publish("t", original, "--replace-all")
+    dropped.run("export", "t", tmp_path / "export")
+    dropped.run("sync", "other", original.parent)
+    (tmp_path / "export/2.parquet").replace(original)
+    dropped.run("sync", "other", original.parent)
+    assert dropped.host.rows("FROM other") == [[2, 2.0]]
