@@ -133,17 +133,20 @@ LogicalType TypeBesideFloat(ClientContext& context, const Sides& sides, Expressi
       is_float(sides[0]) || std::ranges::all_of(sides, [&](const ExpressionPtr* side) {
         return is_float(side) || (*side)->IsFoldable();
       });
+  // PostgreSQL gives constants the column's type only in an IN list that has two or more of them.
+  const bool lists_two_constants =
+      comparison == ExpressionType::COMPARE_IN &&
+      std::ranges::count_if(sides | std::views::drop(1),
+                            [](auto* side) { return (*side)->IsFoldable(); }) > 1;
   LogicalType type = LogicalType::FLOAT;
   for (ExpressionPtr* side : sides) {
     const LogicalType& own = (*side)->return_type;
     if (own.id() != LogicalTypeId::DECIMAL && LossOf(own, LogicalType::FLOAT) == Loss::kNothing)
       continue;
     const auto constant = constants_meet_floats ? ConstantValue(context, **side) : std::nullopt;
-    // PostgreSQL gives constants the column's type only in an IN list of two or more.
-    const bool is_a_float =
-        constant && (HasPostgresMeaning(context, **side)
-                         ? comparison == ExpressionType::COMPARE_IN && sides.size() > 2
-                         : constant->IsNull() || NamesAFloat(*constant));
+    const bool is_a_float = constant && (HasPostgresMeaning(context, **side)
+                                             ? lists_two_constants
+                                             : constant->IsNull() || NamesAFloat(*constant));
     if (is_a_float) {
       *side = BoundCastExpression::AddCastToType(context, std::move(*side), LogicalType::FLOAT);
     } else {

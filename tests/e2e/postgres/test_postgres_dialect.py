@@ -746,3 +746,8 @@ def test_days_that_are_known_are_added_beside_a_cast_of_nanoseconds(pair, sql):
     kinds = zip(pair, ("TIMESTAMPTZ_NS", "timestamptz"), strict=True)
     ours, real = (answer(db, whole.format(kind, sql)) for db, kind in kinds)
     assert ours == real != REFUSED
+
+
+@pytest.mark.parametrize("items", ["0.1", "0.1, 0.2", "0.1, cost", "cost, 0.1, 0.2"])
+def test_constants_in_a_list_become_reals_only_if_there_are_two(pair, items):
+    assert_alike(pair, f"SELECT px IN ({items}) AS x FROM (SELECT 0.1::real AS px, 5.25 AS cost) s")
