@@ -23,13 +23,20 @@ The commits since the last sync are replayed on the table's places, so one sync 
 would. That costs a second read of those commits whenever a sync brings several files. Partitions are the source's own, since
 Iceberg's may be hidden: `day(ts)` is no column of the table.
 
-A renamed file keeps its place because equal bytes prove that it has the same rows.
+A renamed file keeps its place because equal bytes prove that it has the same rows. A rename counts only if the old name is
+gone or is `--growing`.
+
+At first, equal bytes alone counted, so that a recorder could close `current.parquet` by renaming without a flag. That was a
+wrong guess. A backfill turned days 4, 5, 6 in `part-0` to `part-2` into days 1 to 6 in `part-0` to `part-5`. Each old day
+looked renamed, and the order became 4, 1, 5, 2, 6, 3, where release 0.5.0 gave 1 to 6. Both jobs leave the same folder, so only
+the user can tell them apart. The recorder was not safe without the flag anyway: one rotation that no sync saw gave 1, 2, 3, 5, 4.
 
 ## What it costs
 
 - A folder's file that is written again under a new name, with other bytes, goes last. Before, it took the old place if its times
   overlapped.
 - A recorder that starts `current.parquet` again needs `--growing`. Without it that file stays where it first was, as any
-  changed file does. Closing it by a rename needs no flag.
+  changed file does. If it closes the file by renaming, the sync prints a note that names the flag.
+- A job that numbers its files downwards, from `part-1` and `part-2` to `part-0` and `part-1`, gets `part-0` last, with the same note.
 - A commit that removes an old day and adds a new one, in a table without partitions, puts the new day first. Nothing in the log
   tells it from a correction of the old day. Two commits, or partitions by day, put it last.

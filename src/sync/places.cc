@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/text.h"
 #include "format/tree/page_search.h"
 #include "publish/rows/parts.h"
 
@@ -52,7 +53,8 @@ class Placing {
   // Learns where the files stand that are no longer in the source, or that are copied again.
   Status FindLeaving(publish::Table& table, const format::Tree& tree) {
     std::vector<std::string> names;
-    for (const auto& [name, id] : difference_.Unwanted()) names.push_back(name);
+    const std::map<std::string, Digest> gone = difference_.Unwanted();
+    for (const auto& [name, id] : gone) names.push_back(name);
     for (const publish::StagedFile& file : change_.files) {
       if (difference_.Has(file.entry.name)) names.push_back(file.entry.name);
     }
@@ -88,6 +90,10 @@ class Placing {
       const auto left = leaving_.find(name);
       if (hints_.is_lake || left == leaving_.end() || difference_.IdOfEqual(name) != nullptr)
         continue;
+      if (!gone.contains(name) && !hints_.growing.contains(name)) {
+        overwritten_.try_emplace(id, name);
+        continue;
+      }
       Place& first = by_bytes_.try_emplace(id, left->second.place).first->second;
       first = std::min(first, left->second.place);
     }
@@ -174,14 +180,30 @@ class Placing {
       return renamed->second;
     if (const auto replayed = made.find(KeyOf(name)); replayed != made.end())
       return replayed->second.place;
+    NoteIfItMayBeClosed(file);
     return Place().Within(turns_++);
+  }
+
+  // A job that numbers its files again and a recorder that closes a file by renaming leave the same
+  // folder behind. Only the recorder needs --growing. One note is enough for a sync.
+  void NoteIfItMayBeClosed(const publish::StagedFile& file) {
+    const auto old = overwritten_.find(file.published_id());
+    if (old == overwritten_.end()) return;
+    hints_.note(std::format(
+        "'{0}' has the bytes that '{1}' had, and goes last, as any new file does. If a recorder "
+        "closes '{1}' by renaming and starts it again, its later rows now come too early. In that "
+        "case, roll the table back to the version before this sync, and give every sync "
+        "--growing '{1}'",
+        Printable(file.entry.name), Printable(old->second)));
+    overwritten_.clear();
   }
 
   const Difference& difference_;
   const PlaceHints& hints_;
   publish::Change& change_;
   Places leaving_;                    // by KeyOf()
-  std::map<Digest, Place> by_bytes_;  // of a folder's files that have changed or gone
+  std::map<Digest, Place> by_bytes_;  // of a folder's files that are gone, or growing and changed
+  std::map<Digest, std::string> overwritten_;  // its other changed files, by their old bytes
   uint64_t turns_ = 0;
 };
 

@@ -413,7 +413,8 @@ class Attempt {
     }
     PlaceHints hints{.is_lake = target_.lineage.has_value(),
                      .keeps_places = keeps_places,
-                     .growing = options_.growing};
+                     .growing = options_.growing,
+                     .note = workspace_.note};
     if (commits) hints.commits = *commits;
     return PlaceFiles(table_, root_.tree, difference_, hints, change);
   }

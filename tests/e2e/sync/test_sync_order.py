@@ -201,8 +201,8 @@ def test_files_keep_their_places_when_all_have_changed(lake):
 
 
 @on_disk
-@pytest.mark.parametrize("flags", [[], ["--growing=current.parquet"]])
-def test_a_file_that_is_closed_by_renaming_goes_before_the_next_of_its_name(lake, flags):
+def test_a_file_that_is_closed_by_renaming_goes_before_the_next_of_its_name(lake):
+    flags = ["--growing=current.parquet"]
     lake.put("current.parquet", parquet(x=[0]))
     for x in (1, 2):
         lake.sync(*flags)
@@ -212,13 +212,35 @@ def test_a_file_that_is_closed_by_renaming_goes_before_the_next_of_its_name(lake
 
 
 @on_disk
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a recorder's renames")
-def test_parts_that_are_numbered_again_stay_in_the_order_of_their_names(lake):
-    for days in ([3, 4], [1, 2, 3, 4]):
+def test_a_recorder_that_renames_is_told_of_growing(lake):
+    def sync(*flags):
+        return lake.cluster.run("sync", lake.name, lake.url, *flags)
+
+    lake.put("current.parquet", parquet(x=[0]))
+    before = sync().stdout.strip()
+    Path(lake.url, "current.parquet").rename(f"{lake.url}/h1.parquet")
+    lake.put("current.parquet", parquet(x=[1]))
+    assert "--growing 'current.parquet'" in sync().stderr
+    assert in_order(lake) == [1, 0]
+    lake.cluster.run("rollback", lake.name, before)
+    assert "--growing" not in sync("--growing", "current.parquet").stderr
+    assert in_order(lake) == [0, 1]
+
+
+@both
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("first", [[3, 4], [4, 5, 6], [1, 2, 5]])
+def test_parts_that_are_numbered_again_stay_in_the_order_of_their_names(lake, first, is_merged):
+    def put(days):
         for number, day in enumerate(days):
             lake.put(f"part-{number}.parquet", parquet(x=[day]))
-        lake.sync()
-    assert in_order(lake) == [1, 2, 3, 4]
+
+    put(first)
+    lake.sync()
+    if is_merged:
+        lake.cluster.run("compact", lake.name)
+    put(days := list(range(1, first[-1] + 1)))
+    assert in_order(lake) == days
 
 
 @on_disk
