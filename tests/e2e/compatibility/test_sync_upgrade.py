@@ -34,7 +34,7 @@ def cluster(lake):
         ("merged", "*", [[1, None], [2, None]], [[1, -1], [2, -2]]),
         ("returned", "*", [[1, -1]], [[1]]),
         ("readded", "*", [[1]], [[2]]),
-        ("narrow", "a + 1", [[2**24]], [[2**24 + 1]]),
+        ("narrow", "a + 1::FLOAT", [[2**24]], [[2**24 + 1]]),
     ],
 )
 def test_what_was_misread_is_mended(cluster, lake, table, wanted, wrong, right):

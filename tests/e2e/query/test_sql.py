@@ -18,8 +18,14 @@ def test_every_file_that_duckdb_reads_gives_the_same_rows(shared_cluster, parque
     for number, path in enumerate(sorted(parquet_testing.glob("*.parquet"))):
         if path.name == "int96_from_spark.parquet":  # DuckDB misreads it: see test_mending.py.
             continue
+        columns = "*"
+        if path.name == "nested_structs.rust.parquet":
+            # A legacy TIMESTAMP_MICROS is an instant, as pyarrow reads it. DuckDB drops the zone.
+            columns = """* REPLACE (ul_observation_date::STRUCT(min TIMESTAMPTZ, max TIMESTAMPTZ,
+                mean TIMESTAMPTZ, count UBIGINT, sum TIMESTAMPTZ, variance TIMESTAMPTZ)
+                AS ul_observation_date)"""
         try:
-            expected = plain_duckdb().execute(f"FROM '{path}'").fetch_arrow_table()
+            expected = plain_duckdb().execute(f"SELECT {columns} FROM '{path}'").fetch_arrow_table()
         except duckdb.Error:
             continue
         shared_cluster.publish(f"file{number}", path)

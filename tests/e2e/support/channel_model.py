@@ -6,6 +6,7 @@ Rows are (x, source). No x comes twice, so a row that is lost, doubled or moved 
 import contextlib
 import itertools
 import socket
+from subprocess import CompletedProcess
 
 import pyarrow as pa
 import pytest
@@ -13,6 +14,7 @@ import pytest
 import lacuna
 from harness.program import command_line
 from harness.proxy import Proxy
+from support.erasing import assert_done_but_for_staged_files
 from support.feeding import offsets
 from support.publishing import write
 from support.step_relay import held_at_step
@@ -168,15 +170,19 @@ class LiveTable:
             ]
         )
         if self.draw.random() < 0.5:
-            self.cluster.run(*arguments)
+            done = self.cluster.run(*arguments, check=False)
         else:
-            with held_at_step(self.cluster, 0, *arguments, only="commit") as process:
+            with held_at_step(self.cluster, 0, *arguments, only="commit", check=False) as process:
                 if process.held:
                     self.write()
             if process.held and kind in ("replace", "rollback"):
                 assert process.returncode != 0, "it took out a commit that it had not seen"
                 return
-            assert process.returncode == 0, process.errors
+            done = CompletedProcess(arguments, process.returncode, process.output, process.errors)
+        if arguments[0] == "erase":  # A refused publish leaves its upload with the origin.
+            assert_done_but_for_staged_files(done)
+        else:
+            assert done.returncode == 0, done.stderr
         if kind == "rollback":
             self.go_back(token)
         else:

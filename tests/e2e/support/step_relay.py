@@ -35,9 +35,10 @@ class StepRelay(Relay):
 
 
 @contextlib.contextmanager
-def held_at_step(cluster, step, *arguments, only=None):
+def held_at_step(cluster, step, *arguments, only=None, check=True):
     """Gives a command's process once it is held, or has ended because it needs fewer steps.
 
+    With `check`, a command that was never held must succeed.
     A held request reaches the origin afterwards, even if the process has been killed.
     The process waits only until its own timeout, so a test that runs commands meanwhile needs the
     release build.
@@ -52,7 +53,7 @@ def held_at_step(cluster, step, *arguments, only=None):
             process.output, process.errors = process.communicate(timeout=60)
             if process.held:
                 relay.held_request.join()
-            else:
+            elif check:
                 assert process.returncode == 0, process.errors
         finally:
             relay.go_on.set()

@@ -300,7 +300,9 @@ def test_publish_takes_objects_and_folders(lake):
     publish("--remove=day=1/a.parquet")
     publish(f"{lake.url}/old")
     assert values(lake.cluster, lake.name, "day") == [0, 2]
-    publish(f"{lake.url}/old/day=1/a.parquet")
+    with pytest.raises(RuntimeError, match="--allow-duplicates"):
+        publish(f"{lake.url}/old/day=1/a.parquet")
+    publish(f"{lake.url}/old/day=1/a.parquet", "--allow-duplicates")
     assert values(lake.cluster, lake.name, "day") == [0, 1, 2]
 
 

@@ -83,8 +83,13 @@ def test_a_folder_value_that_was_given_by_hand_needs_the_flag(
     shared_cluster.run("sync", table, lake)
     expected = shared_cluster.host.rows(f"FROM {table}")
     by_hand = write(tmp_path / "mine/venue=XNYS/b.parquet", x=[2])
-    flags = ["--add-column=venue"] * (not folder)
-    shared_cluster.publish(table, by_hand, f"--replace={folder}b.parquet", *flags)
+    flags = (
+        [f"--remove={folder}b.parquet", "--append"]
+        if folder
+        else ["--replace=b.parquet", "--add-column=venue"]
+    )
+    shared_cluster.publish(table, by_hand, *flags)
+    assert shared_cluster.host.rows(f"SELECT venue FROM {table} WHERE x = 2") == [["XNYS"]]
     assert "--take-over" in refusal(shared_cluster, "sync", table, lake)
     shared_cluster.run("sync", table, lake, "--take-over")
     assert shared_cluster.host.rows(f"FROM {table}") == expected
