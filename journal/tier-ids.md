@@ -46,6 +46,16 @@ A client that remembers nothing can't use an id, and publishers in containers ne
 a list. Its rules for later changes of mind are gone: which members a process had seen, whether it had been served, and which
 remembered origins may speak.
 
+## Origins of two tiers
+
+At first only clients checked the id. But a dead member's address may go to another tier before it is forgotten. Its old tier then stored copies on
+the stranger and refused to forget it. At the next restart it merged the stranger's ledger, so that both tiers listed all origins, copied
+each other's files, and stopped. Ignoring a stranger's roster in each place that reads one would still count its copies and its votes.
+
+So every call between origins names the caller and its ids, and the origin that is called refuses if it has none of them. The caller then counts it
+as down. An origin of a tier without an id goes by whether it knows the caller's address. Origins that read one etcd share its ids before they call
+each other, so a lone origin can still join a tier with its tables. A tier that has no id yet sends none, and is not protected.
+
 ## A forgotten origin with an old etcd
 
 In a tier of three, every commit is on all three origins, so one may vouch alone after a restart if its etcd has run on. An origin that was

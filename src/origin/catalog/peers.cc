@@ -11,6 +11,7 @@
 #include "net/seeds_wire.h"
 #include "net/transport/race.h"
 #include "net/watch_wire.h"
+#include "origin/catalog/caller_wire.h"
 #include "origin/catalog/messages.h"
 #include "origin/catalog/rule.h"
 #include "origin/catalog/seating.h"
@@ -65,10 +66,6 @@ class AnyStop {
 
 bool IsEndless(const Peers::Patience& patience) {
   return !patience.timeout && patience.silence == Peers::kLongestSilence;
-}
-
-bool MayBeOneTier(const std::set<std::string>& ids, const std::set<std::string>& others) {
-  return ids.empty() || others.empty() || std::ranges::find_first_of(ids, others) != ids.end();
 }
 
 Error NoAnswer(const std::string& address, const Error& cause) {
@@ -309,10 +306,7 @@ void Peers::NotePingReply(const std::string& address, std::string_view reply, De
   if (!status || !extras || !extras->clock) return;
   NoteClock(address, status->time_ms, asked);
   MutexLock lock(mutex_);
-  // A member's address may have gone to another tier, whose roster must not enter this ledger.
-  if (extras->roster && MayBeOneTier(extras->roster->ids, identity_.ids)) {
-    dismissals_.Merge(*extras->roster);
-  }
+  if (extras->roster) dismissals_.Merge(*extras->roster);
   Liveness& liveness = liveness_[address];
   liveness.full = extras->full;
   liveness.adrift_since = liveness.adrift_since.value_or(asked);
@@ -614,6 +608,15 @@ net::Task<Result<std::string>> Peers::Send(const Question& question, net::Header
   net::Request request{.method = "POST", .target = question.target, .body = question.body};
   request.headers = std::move(headers);
   request.headers.Add(std::string(kSeatHeader), question.address);
+  {
+    // Lone origins that are becoming a tier each have an id of their own, and no rules yet.
+    const MutexLock lock(mutex_);
+    if (rules_ >= net::kRulesWithIds && !identity_.ids.empty()) {
+      std::vector<std::string> caller = {self_};
+      caller.insert(caller.end(), identity_.ids.begin(), identity_.ids.end());
+      request.headers.Add(std::string(kCallerHeader), net::JoinAddresses(caller));
+    }
+  }
   const net::CallOptions options{
       .deadline = After(timeout.value_or(kLongestSilence)),
       .stall_timeout = std::chrono::ceil<std::chrono::milliseconds>(silence),

@@ -1,12 +1,14 @@
 #include "origin/server/own_tier.h"
 
 #include <algorithm>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "net/rules.h"
 #include "net/seeds_wire.h"
+#include "origin/catalog/caller_wire.h"
 #include "origin/catalog/messages.h"
 
 namespace lacuna::origin {
@@ -68,6 +70,16 @@ bool HasTables(const Ledger& ledger) {
 bool IsMadeAnew(Core& core, const net::TierName& name) {
   const TierIdentity own = core.peers().identity();
   return own.ids.empty() && own.place == name.place && !HasTables(core.ledger());
+}
+
+// `caller` is the list in kCallerHeader.
+bool IsOfAnotherTier(Core& core, const std::vector<std::string>& caller) {
+  if (caller.empty() || core.peers().lone()) return false;  // A lone one refuses all origins.
+  const std::set<std::string> ids = core.peers().identity().ids;
+  if (!ids.empty()) return std::ranges::find_first_of(caller, ids) == caller.end();
+  // An origin on an empty disk is in no tier yet, and may have to learn all from the caller.
+  if (core.ledger().roster().seats.empty()) return false;
+  return !Strangers(core, {caller.front()}).empty();
 }
 
 }  // namespace
@@ -150,6 +162,10 @@ std::string KnownAddresses(Core& core) {
 
 Status CheckMeansThisSeat(Core& core, const net::Headers& headers) {
   const Peers& peers = core.peers();
+  if (IsOfAnotherTier(core, net::SplitAddresses(headers.Find(kCallerHeader).value_or("")))) {
+    return Fail(Code::kUnavailable, Reason::kNoAnswer,
+                "that address now belongs to another tier; `lacuna cluster forget` it");
+  }
   const auto seat = headers.Find(kSeatHeader);
   if (!seat || *seat == peers.self() || peers.lone()) return {};
   return Fail(Code::kUnavailable, Reason::kNoAnswer,

@@ -38,7 +38,8 @@ net::Headers WithTierName(Core& core, const net::Headers& request, net::Headers 
 std::string KnownAddresses(Core& core);
 
 // An origin whose `advertise` has changed may still be reached at its old address. It answers for
-// no other seat than its own, or its one disk would count as two.
+// no other seat than its own, or its one disk would count as two. Nor does it answer an origin of
+// another tier that had a member at this address, or the two tiers would merge their ledgers.
 Status CheckMeansThisSeat(Core& core, const net::Headers& headers);
 
 }  // namespace lacuna::origin

@@ -177,6 +177,40 @@ def test_an_origin_on_another_etcd_waits_until_all_have_moved(make_cluster, appe
     wait_for_head(cluster, head)
 
 
+@pytest.mark.parametrize("has_table", [True, False], ids=["with_an_id", "empty"])
+def test_a_tier_takes_no_stranger_at_a_dead_members_address_for_that_member(
+    make_tier, tmp_path, has_table
+):
+    cluster, ticks = make_tier(4)
+    wait_for_head(cluster, ticks.append())
+    stranger, *members = cluster.origins
+    for origin in cluster.origins:
+        origin.kill()
+    stranger.destroy()
+    etcd = start_another_etcd(cluster, tmp_path / "etcd")
+    stranger.restart(catalog=[etcd.address], origins=[stranger.address])
+    wait_until(lambda: status_of(cluster, stranger)["catalog_ok"], "the other tier")
+    theirs = [f"--origins={stranger.address}", f"--state-dir={tmp_path / 'theirs'}"]
+    if has_table:
+        cluster.publish("other", ticks.new_file(), *theirs)
+    start_all(members)  # Each asks every member for its ledger as it starts.
+    ours = [f"--origins={','.join(origin.address for origin in members)}"]
+
+    def seats(flags):
+        origins = listing(cluster, "cluster", "status", flags[0])["origins"]
+        return {origin["address"]: origin for origin in origins}
+
+    def tables(flags):
+        return [table["table"] for table in listing(cluster, "tables", *flags)]
+
+    ticks.append(flags=ours)
+    assert "belongs to another tier" in seats(ours)[stranger.address]["problem"]
+    assert list(seats(theirs)) == [stranger.address]
+    assert (tables(ours), tables(theirs)) == (["ticks"], ["other"] if has_table else [])
+    cluster.run("cluster", "forget", stranger.address, *ours)
+    assert set(seats(ours)) == {origin.address for origin in members}
+
+
 @pytest.mark.parametrize(("size", "readmitted"), [(3, False), (4, False), (3, True)])
 def test_a_forgotten_origin_believes_the_others_over_its_old_etcd(
     make_tier, tmp_path, size, readmitted
