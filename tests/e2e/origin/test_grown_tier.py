@@ -300,7 +300,7 @@ def test_a_change_does_not_wait_for_the_copies_of_an_origin_that_is_replaced(
     if change == "append":
         cluster.publish("t", ticks.new_file())
     elif change == "replace a file":
-        cluster.publish("t", "--remove", small.name, ticks.new_file())
+        cluster.publish("t", "--remove", small.name, ticks.new_file(), "--append")
     else:
         cluster.run(*change.split())
     assert count_short_files(cluster) > 10
