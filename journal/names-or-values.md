@@ -61,10 +61,22 @@ A publisher of an earlier release is not locked out, and keeps its bugs until it
   its files to `done/`, though no guess is involved. A file that is not proved to be the same is still refused.
 - An upsert of known bytes succeeds if it would change no row, so that a command can be run twice.
 - The first design let a table that began as an export take the originals again, since an export is plain files. 0.5.0
-  left them out, so a migrated job would have doubled its table in silence. Such a table now asks for `--append` if a
+  left them out, so a migrated job would have doubled its table in silence. Such a table now asks for `--allow-duplicates` if a
   new file's values lie within its own. Bounds only spare that refusal, and never choose rows or places.
 - A rollback folds the files that had replaced others. Without that, the advice `--rolled-back take` doubled a partition.
 - `--split-compacted` is accepted and ignored, since nobody gains from breaking it.
+
+## What an independent tester found in the first build
+
+A model that had written none of the code played about 100 stories. These gave wrong rows, and each got one rule:
+
+| Story | The wrong guess | The rule |
+|---|---|---|
+| A job forgets `--growing` once, mistypes it, or names another file each day | That an unrecorded file needs no record at all | The root lists its growing files (`change/growing.cc`) |
+| A window's job doubles a table that began as an export | That `--append` could also say "these rows are new" | Only `--allow-duplicates` waives a doubt about rows |
+| A restated day jumps to the end, behind its late trade | That the first emptied file is where the span starts | No row that stays may stand between the two |
+| Two partitions are restated by values, and one moves or is lost | That several folders are one condition | Each folder is a scope, which must be filled |
+| An older export replaces the table, and a later file never returns | That an export stands for all the table has had | It needs `--based-on` |
 
 ## What is tested
 

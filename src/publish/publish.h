@@ -40,10 +40,11 @@ struct PublishRequest {
   // More removals, each with the id of the file that a list's author saw under that name. See
   // Removal.
   std::map<std::string, std::optional<Digest>> resolved_removals;
-  std::string delete_where;   // see Change
-  std::string replace_where;  // likewise, and the files have only such rows
-  bool by_values = false;     // The table goes by values from now on: see change/scopes.h.
-  bool reapply = false;       // An upsert applies even files whose bytes the table knows.
+  std::string delete_where;                   // see Change
+  std::string replace_where;                  // likewise, and the files have only such rows
+  std::vector<std::string> replaced_folders;  // see Change
+  bool by_values = false;  // The table goes by values from now on: see change/scopes.h.
+  bool reapply = false;    // An upsert applies even files whose bytes the table knows.
   Change::Keys keys;
   std::optional<bool>
       mark;  // Whether deleted rows are marked or erased, which the table then remembers.

@@ -34,10 +34,10 @@ std::optional<Verdict> AsCopy(const Command& command, const File& file) {
 Verdict AsCorrection(const Command& command, const File& file) {
   if (file.bytes == Bytes::kNew) return kTake;
   if (file.bytes == Bytes::kRolledBack) {
-    if (command.rolled_back == Ruling::kSkip) return kRecorded;
-    const bool is_asked =
-        command.rolled_back == Ruling::kTake || (file.intent.reapplies && !file.intent.only_new);
-    return is_asked ? kTake : kWasRolledBack;
+    // A job that gives only its new files may have a new one with the bytes that were undone.
+    const bool gives_only_new = file.intent.reapplies && !file.intent.only_new;
+    if (command.rolled_back == Ruling::kSkip) return gives_only_new ? kWasRolledBack : kRecorded;
+    return command.rolled_back == Ruling::kTake || gives_only_new ? kTake : kWasRolledBack;
   }
   const bool is_recorded = file.bytes != Bytes::kCopy;
   if (is_recorded && file.intent.only_new) return kRecorded;
@@ -48,6 +48,7 @@ Verdict AsCorrection(const Command& command, const File& file) {
 // `is_listing` says that the command has several files, as a shell's `*` gives.
 Verdict AsAddition(const Command& command, const File& file, bool is_listing) {
   if (file.bytes == Bytes::kRecorded) {
+    if (file.exported && !file.twin_stays && !file.intent.doubles) return kExported;
     const bool is_asked_for = file.named && !(file.intent.only_new && is_listing);
     if (!is_asked_for || (file.twin_stays && !file.intent.doubles)) return kRecorded;
     if (file.name == Name::kOther) return kNameInUse;
@@ -61,7 +62,7 @@ Verdict AsAddition(const Command& command, const File& file, bool is_listing) {
   if (file.empty || file.intent.doubles) return kTake;
   if (file.name == Name::kFolded) return kNameFolded;
   if (file.exported) return kExported;
-  return file.may_be_original && !file.intent.appends ? kMayBeOriginal : kTake;
+  return file.may_be_original ? kMayBeOriginal : kTake;
 }
 
 }  // namespace

@@ -5,7 +5,9 @@
 #include <ranges>
 #include <set>
 
+#include "format/columns/partition.h"
 #include "format/moves/move_pages.h"
+#include "publish/change/folder_removals.h"
 #include "publish/change/row_parts.h"
 #include "publish/change/scopes.h"
 #include "publish/merge/deletion.h"
@@ -44,7 +46,9 @@ class Arranger {
       if (!file->before.empty()) followers.insert(file->before);
     }
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty(), followers));
-    LACUNA_ASSIGN(const auto leavers, FindLeavers(arrivals, holders));
+    LACUNA_ASSIGN(const auto leavers, change_.replaces_rows
+                                          ? FindLeaversByValues(arrivals, entries, holders)
+                                          : FindLeavers(arrivals, holders));
     std::map<std::string, std::vector<FileEntry>> before;
     for (FileEntry& entry : entries) {
       const std::string& next = arrivals.by_name.at(entry.name)->before;
@@ -70,46 +74,136 @@ class Arranger {
   }
 
  private:
-  // Whether the file is a correction, whose rows stand elsewhere than it is stored.
-  Result<bool> StandsElsewhere(const std::string& name) {
-    if (!head_.tree.moves) return false;
+  Result<const format::Moves*> Moves() {
     if (!moves_) {
       LACUNA_ASSIGN(moves_, format::LoadMoves(head_.tree, table_));
     }
+    return &moves_.value();
+  }
+
+  Result<format::NamedFile> Find(const std::string& name) {
     LACUNA_ASSIGN(const auto found, format::FindFiles(head_.tree, table_, {&name, 1}));
-    const format::NamedFile named = found.front().value_or(format::NamedFile());
+    return found.front().value_or(format::NamedFile());
+  }
+
+  // The indexes of the file's live rows in the head, even if it was merged.
+  Result<format::Marks> RowsOf(const std::string& name) {
+    LACUNA_ASSIGN(const format::NamedFile named, Find(name));
     LACUNA_ASSIGN(const auto located, LocateFiles(head_.tree, table_, {&named.entry.name, 1}));
-    const format::Marks::Run all{located.front().rows_before, named.entry.live_rows()};
-    const format::Moves& moves = moves_.value();
-    if (all.count == 0 || moves.Taking(all).empty()) return false;
-    // A merged file stands where its first row does.
-    format::Marks rows = format::Marks::OfRuns({{0, IsMergedName(name) ? 1 : all.count}});
+    format::Marks rows = format::Marks::OfRuns({{0, named.entry.live_rows()}});
     if (named.absorbed) {
       const Part part{name, named.id};
       LACUNA_ASSIGN(rows, LiveRowsOf(table_, named.entry, {&part, 1}, workspace_.temp_dir));
     }
-    rows = rows.Shifted(all.first);
-    return std::ranges::any_of(rows.runs(), [&](auto run) { return !moves.Taking(run).empty(); });
+    return rows.Shifted(located.front().rows_before);
   }
 
-  // For --replace-where. It is empty if no row leaves.
+  // Whether the file is a correction, whose rows stand elsewhere than it is stored.
+  Result<bool> StandsElsewhere(const std::string& name) {
+    if (!head_.tree.moves) return false;
+    LACUNA_ASSIGN(const format::Moves* moves, Moves());
+    LACUNA_ASSIGN(format::Marks rows, RowsOf(name));
+    // A merged file stands where its first row does.
+    if (IsMergedName(name) && !rows.empty())
+      rows = format::Marks::OfRuns({{rows.runs().front().first, 1}});
+    return std::ranges::any_of(rows.runs(), [&](auto run) { return !moves->Taking(run).empty(); });
+  }
+
+  // Whether no row that stays stands between the first row that `leaving` lose and the file
+  // `emptied`. A late trade's file may be the only one that is emptied, and lie far behind its day.
+  Result<bool> StartsSpan(const std::string& emptied, std::span<const std::string> leaving) {
+    LACUNA_ASSIGN(const format::Marks own, RowsOf(emptied));
+    LACUNA_ASSIGN(const format::NamedFile holder, Find(emptied));
+    std::vector<std::string> stored(leaving.begin(), leaving.end());
+    std::erase_if(stored, [&](const std::string& name) { return !removed_.chosen.contains(name); });
+    // Rows that were sorted together have no places of their own.
+    if (holder.absorbed) {
+      LACUNA_ASSIGN(const auto footers, table_.Footers({&holder.entry, 1}));
+      if (IsMixed(*footers.front())) std::erase(stored, holder.entry.name);
+    }
+    LACUNA_ASSIGN(const auto files, LocateFiles(head_.tree, table_, stored));
+    LACUNA_ASSIGN(const format::Moves* moves, Moves());
+    std::vector<format::Marks::Run> indexes;
+    for (const format::LocatedFile& file : files) {
+      const format::Marks& chosen = removed_.chosen.at(file.entry.name).rows;
+      const format::Marks rows = chosen.AfterErasing(file.entry.marks).Shifted(file.rows_before);
+      for (const format::Marks::Run& run : rows.runs()) {
+        indexes.push_back(run);
+      }
+    }
+    const format::Marks lost = format::Marks::OfRuns(std::move(indexes));
+    std::vector<format::Marks::Run> numbers;
+    for (const auto& [rows, number, move] : moves->StretchesAt({0, head_.tree.summary.rows})) {
+      const format::Marks some = lost.Slice(rows).Shifted(number);
+      std::ranges::copy(some.runs(), std::back_inserter(numbers));
+    }
+    const format::Marks deleted = format::Marks::OfRuns(std::move(numbers));
+    return own.empty() || deleted.empty() ||
+           deleted.runs().front().end() >= moves->NumberOf(own.runs().front().first);
+  }
+
+  // For one scope of --replace-where. It is empty if no row leaves.
   Result<std::optional<std::string>> FindFirstEmptied(std::span<const std::string> leaving) {
+    // A rehearsal does not find out which parts of a merged file are emptied.
+    if (leaving.empty() || !change_.remover->is_writing()) return std::nullopt;
     std::string first_cut;
     for (const std::string& name : leaving) {
       LACUNA_ASSIGN(const bool is_correction, StandsElsewhere(name));
-      if (is_correction) continue;
-      if (!removed_.thinned.contains(name)) return std::optional(name);
-      if (first_cut.empty()) first_cut = name;
+      LACUNA_ASSIGN(const format::NamedFile named, Find(name));
+      if (is_correction || (named.entry.live_rows() == 0 && removed_.rows > 0)) continue;
+      if (removed_.thinned.contains(name)) {
+        if (first_cut.empty()) first_cut = name;
+        continue;
+      }
+      LACUNA_ASSIGN(const bool starts_span, StartsSpan(name, leaving));
+      if (starts_span) return std::optional(name);
+      break;
     }
-    // A rehearsal does not find out which parts of a merged file are emptied.
-    if (removed_.rows == 0 || !change_.remover->is_writing()) return std::nullopt;
-    return Fail(
-        Code::kConflict, Reason::kPlaceInDoubt,
-        "nothing was committed: the rows to replace are only parts of files, or corrections, "
-        "so no file's place in the table's order becomes free. To put the new files last: "
-        "`{}`. To put them before another file: `{}` [place_in_doubt]",
-        change_.typed.With("--append").Text(),
-        change_.typed.With("--before", first_cut.empty() ? "NAME" : first_cut).Text());
+    return Fail(Code::kConflict, Reason::kPlaceInDoubt,
+                "nothing was committed: the first rows to replace are only a part of a file, or "
+                "corrections, so no file's place becomes free there, and the rows will move. "
+                "--upsert-by keeps each row's place. To put the new files last: "
+                "`{}`. To put them before another file: `{}` [place_in_doubt]",
+                change_.typed.With("--append").Text(),
+                change_.typed.With("--before", first_cut.empty() ? "NAME" : first_cut).Text());
+  }
+
+  // As FindLeavers. The files of each replaced folder have a place of their own.
+  Result<std::map<std::string, std::string>> FindLeaversByValues(const Arrivals& arrivals,
+                                                                 std::span<const FileEntry> entries,
+                                                                 std::span<const Holder> holders) {
+    rules::PlaceComparer places(draft_.columns, change_.columns.rename);
+    std::map<std::string, std::string> leavers;
+    const std::vector<std::string>& folders = change_.replaced_folders;
+    for (const std::string& folder : folders.size() > 1 ? folders : std::vector<std::string>(1)) {
+      LACUNA_ASSIGN(const auto values, format::PartitionOf(folder + "file"));
+      const auto is_inside = [&](const FileEntry& file) {
+        return MayHaveValues(draft_, places, file, values);
+      };
+      if (!folder.empty() && std::ranges::none_of(entries, is_inside)) {
+        return Fail(Code::kConflict, Reason::kOutsideScope,
+                    "nothing was committed: no given file has rows of {0}. Leave out that "
+                    "--replace, and give `--remove {0}` in a command of its own if its rows are to "
+                    "leave [outside_scope]",
+                    folder);
+      }
+      std::vector<std::string> names;
+      for (const FileEntry& file : entries) {
+        if (is_inside(file) && !arrivals.by_name.at(file.name)->intent.appends)
+          names.push_back(file.name);
+      }
+      std::vector<std::string> leaving;
+      for (const Holder& holder : holders.first(names.empty() ? 0 : holders.size())) {
+        LACUNA_ASSIGN(const format::NamedFile old, Find(holder.record.name));
+        if (is_inside(old.entry))
+          std::ranges::move(ListLeaving({&holder, 1}), std::back_inserter(leaving));
+      }
+      LACUNA_ASSIGN(const std::optional<std::string> emptied, FindFirstEmptied(leaving));
+      for (const std::string& name : names) {
+        if (emptied) leavers.emplace(name, *emptied);
+      }
+    }
+    return leavers;
   }
 
   // By the name of each new file that takes the place of one that leaves, the name of that one.
@@ -121,22 +215,15 @@ class Arranger {
     const Terms terms(change_.terms, places);
     std::map<std::optional<size_t>, std::string> firsts;  // by term
     for (const std::string& name : leaving) firsts.emplace(terms.Of(name), name);
-    const auto is_placed = [](const StagedFile* file) { return file->intent.appends; };
-    std::optional<std::string> emptied;
-    if (change_.replaces_rows && !std::ranges::all_of(arrivals.files, is_placed)) {
-      LACUNA_ASSIGN(emptied, FindFirstEmptied(leaving));
-    }
     std::map<std::string, std::string> leavers;
     for (const auto& [name, file] : arrivals.by_name) {
       const auto known = change_.predecessors.find(name);
       const auto term = arrivals.terms.find(name);
-      if (is_placed(file)) continue;
+      if (file->intent.appends) continue;
       if (known != change_.predecessors.end() && all.contains(known->second)) {
         leavers.insert(*known);
       } else if (term != arrivals.terms.end() && firsts.contains(term->second)) {
         leavers[name] = firsts.at(term->second);
-      } else if (emptied) {
-        leavers[name] = *emptied;
       }
     }
     return leavers;

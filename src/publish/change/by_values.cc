@@ -47,12 +47,32 @@ Result<bool> IsInForce(Table& table, const format::Root& draft, const Change& up
   return matched.rows == rows;
 }
 
+// A file without rows matches any condition, so its folder must tell. `filled` are the folders of
+// the files whose rows match.
+bool IsEmptyFileInScope(const format::Root& draft, const Change& change, const StagedFile& file,
+                        const std::set<Path>& filled) {
+  if (!file.from_folder) return true;
+  if (change.replaced_folders.empty())
+    return filled.contains(file.source.parent_path()) || change.files.size() == 1;
+  rules::PlaceComparer places(draft.columns, change.columns.rename);
+  return std::ranges::any_of(change.replaced_folders, [&](const std::string& folder) {
+    return places.SpellingOf(folder, file.entry.name).has_value();
+  });
+}
+
 // Sets Change::unmatched.
 Status MatchFiles(const format::Root& draft, Change& change, Problems& problems) {
   LACUNA_ASSIGN(const std::vector<uint64_t> counts, change.chooser->CountMatching(draft, change));
+  std::set<Path> filled;
+  for (size_t i = 0; i < counts.size(); ++i) {
+    if (counts[i] > 0) filled.insert(change.files[i].source.parent_path());
+  }
   for (size_t i = 0; i < counts.size(); ++i) {
     const StagedFile& file = change.files[i];
-    if (counts[i] == file.entry.stored_rows) continue;
+    const bool matches = file.entry.stored_rows == 0
+                             ? IsEmptyFileInScope(draft, change, file, filled)
+                             : counts[i] == file.entry.stored_rows;
+    if (matches) continue;
     change.unmatched.insert(file.entry.name);
     if (counts[i] == 0) continue;
     problems.Check(

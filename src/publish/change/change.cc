@@ -18,6 +18,7 @@
 #include "publish/change/by_values.h"
 #include "publish/change/carried_moves.h"
 #include "publish/change/column_changes.h"
+#include "publish/change/growing.h"
 #include "publish/change/marking.h"
 #include "publish/change/removals.h"
 #include "publish/change/scopes.h"
@@ -168,12 +169,31 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   return edit;
 }
 
+// The table keeps its record beside an export, so a file that came after the export would be lost
+// to its folder's job for good.
+void CheckExportHasAllRows(const format::Root& head, const Change& change, Problems& problems) {
+  const auto is_unvouched = [](const StagedFile& file) {
+    return file.exported && !file.intent.doubles;
+  };
+  if (!change.replace_all || change.based_on || head.tree.summary.files == 0 ||
+      head.properties.contains(kFromExportProperty) ||
+      std::ranges::none_of(change.files, is_unvouched))
+    return;
+  problems.Check(
+      "--replace-all",
+      Fail(Code::kConflict, Reason::kExportedFile,
+           "the files are an export, so a folder's job will go on leaving out every file "
+           "that the table has had, even one whose rows the export lacks. If it is of "
+           "this table, give its version to --based-on, or use `lacuna rollback` to go "
+           "back. To take it anyway: `{}`",
+           change.typed.With("--allow-duplicates").Text()));
+}
+
 // `root` has the files that stay.
 void NoteWhetherFromExport(const Change& change, const Arrivals& arrivals, format::Root& root) {
   if (root.tree.summary.files > 0 || arrivals.files.empty() || change.based_on) return;
   root.properties.erase(kFromExportProperty);
-  if (change.operation != kSyncOperation &&
-      std::ranges::any_of(arrivals.files, &StagedFile::exported))
+  if (std::ranges::any_of(arrivals.files, &StagedFile::exported))
     root.properties[kFromExportProperty] = "true";
 }
 
@@ -230,7 +250,11 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   LACUNA_ASSIGN(Arrivals arrivals,
                 applied ? Arrivals() : SiftFiles(table, root, change, removals, &before));
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
-  if (!applied && problems.empty()) CheckScopesAreFilled(root, change, problems);
+  if (!applied && problems.empty()) {
+    CheckScopesAreFilled(root, change, problems);
+    CheckExportHasAllRows(before, change, problems);
+    LACUNA_TRY(TrackGrowingFiles(table, change, removals, arrivals, root, problems));
+  }
   const bool same_files = arrivals.files.empty() && removals.empty() && removed.rows == 0 &&
                           removed.thinned.empty() && !change.replace_all;
   if (change.based_on && (!same_files || change.files.empty())) {
@@ -266,9 +290,14 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   root.operation = OperationOf(change, !entries.empty());
   LACUNA_ASSIGN(format::TreeEdit edit, BeginEdit(table, before, change, root.number, arrivals));
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
+  const std::vector<std::string> names = NamesOf(removals);
+  const std::set<std::string_view> leaving(names.begin(), names.end());
   for (const std::string& name : removed.corrected) edit.notes.insert(rules::NoteOnCut(name));
   for (const auto& [name, file] : arrivals.by_name) {
-    if (change.is_narrowed) edit.notes.insert(rules::NoteOnCut(name));
+    // A rollback must know that such a file had the place of others.
+    const bool is_new_in_scope =
+        arrivals.terms.contains(name) && !removals.empty() && !leaving.contains(name);
+    if (change.is_narrowed || is_new_in_scope) edit.notes.insert(rules::NoteOnCut(name));
   }
   staying.Update(root, first_new_id, removed, edit);
   LACUNA_ASSIGN(const Arranged arranged, Arrange(table, before, root, change, removed, arrivals,

@@ -102,6 +102,8 @@ struct Change {
   std::string delete_where;
   Keys keys;
   bool replaces_rows = false;  // The files take the place of those rows: see by_values.h.
+  // If `delete_where` stands for these `column=value` folders, each of which is a scope of its own.
+  std::vector<std::string> replaced_folders;
   // For such a change and an upsert, once the files that it passes over have been taken out of it.
   bool is_narrowed = false;
   std::vector<Alias> aliases;

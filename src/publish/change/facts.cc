@@ -203,8 +203,9 @@ class Gatherer {
 
   // Bounds only ever spare the user a refusal here. An export has the values of its originals.
   bool MayBeOriginal(const StagedFile& given) const {
-    if (!root_.properties.contains(kFromExportProperty) || root_.tree.summary.files == 0)
-      return false;
+    const bool is_from_export = root_.properties.contains(kFromExportProperty) ||
+                                change_.properties.contains(kFromExportProperty);
+    if (!is_from_export || root_.tree.summary.files == 0) return false;
     const auto may_share = [&](const format::Bounds& own, const format::Column& column) {
       return MayShareValue(own, root_.tree.summary.BoundsOf(column));
     };
@@ -215,6 +216,8 @@ class Gatherer {
   Status AddNamesakes(rules::File& file, FileFacts& more) {
     const StagedFile& given = *more.file;
     if (file.bytes == Bytes::kRecorded && leaving_.empty()) return {};
+    // With --keep-name the path says nothing of the name, and a job may use it for any scope.
+    if (more.term && !given.source.native().ends_with(given.entry.name)) return {};
     LACUNA_ASSIGN(auto others, namesakes_.Of(given));
     for (auto& [name, named] : others) {
       if (Leaves(name, named)) {

@@ -93,8 +93,9 @@ Status CheckNoneStays(const format::Tree& tree, format::PageSource& pages,
     if (file.entry.live_rows() == 0 || !MayHaveValues(draft, places, file.entry, *values)) continue;
     return Fail(Code::kConflict, Reason::kRowsInDoubt,
                 "'{}' has the values of {} too, as far as its bounds tell, but its name lacks that "
-                "folder; give it a --remove of its own, use --delete-where, or name the files that "
-                "are to leave",
+                "folder; add --by-values, so that the folder stands for the rows with its values, "
+                "give that file a "
+                "--remove of its own, or name the files that are to leave",
                 Printable(name), Printable(folder));
   }
   return {};

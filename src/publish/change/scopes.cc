@@ -120,14 +120,16 @@ Status CheckScopeByNames(const format::Root& draft, const Change& change, const 
       });
   // An export may have changed the name, so a scope with no file may still have rows.
   const auto is_inside = [&](const Removal& each) { return terms.Of(each.name) == terms.Of(term); };
-  const auto is_unplaced = [](const StagedFile& file) { return !file.intent.appends; };
+
   if (draft.properties.contains(kFromExportProperty) && !has_own_values &&
-      std::ranges::none_of(change.removals, is_inside) &&
-      std::ranges::any_of(change.files, is_unplaced))
+      std::ranges::none_of(change.removals, is_inside) && !change.files.empty() &&
+      !change.growing.contains(term))
     return Folded(change, term, rules::Fold());
   for (const std::string& name : names) {
     LACUNA_ASSIGN(const std::optional<rules::Fold> fold, contents.FoldOf(name));
-    if (fold && !terms.Cover(*fold) && (fold->is_copy || !has_own_values))
+    if (!fold || terms.Cover(*fold)) continue;
+    // A single file may have come without its folders' values.
+    if (!has_own_values || !(fold->holder.empty() || fold->holder.ends_with('/')))
       return Folded(change, name, *fold);
   }
   return {};
@@ -212,13 +214,20 @@ void CheckMode(const std::string& mode, const Change& change, Problems& problems
 
 Status CheckScopes(Table& table, const format::Root& draft, const std::string& mode,
                    const Change& change, Problems& problems) {
-  CheckMode(mode, change, problems);
+  // The user's word on a table whose names are in doubt would overrule the folds that it does know.
+  if (!mode.empty()) CheckMode(mode, change, problems);
   if (change.terms.empty() || !problems.empty()) return {};
   rules::PlaceComparer places(draft.columns, change.columns.rename);
   const Terms terms(change.terms, places);
   std::set<std::optional<size_t>> refilled;
+  std::map<std::string_view, std::optional<Digest>> leaving;
+  for (const Removal& removal : change.removals) leaving[removal.name] = removal.id;
   for (const StagedFile& file : change.files) {
-    if (!file.intent.is_stated()) refilled.insert(terms.Of(file.entry.name));
+    // By values, a new state of a removed file may have rows that an upsert has brought.
+    const auto old = leaving.find(file.entry.name);
+    const bool is_restated = mode == kByValues && !file.intent.doubles && old != leaving.end() &&
+                             old->second != file.published_id();
+    if (!file.intent.is_stated() || is_restated) refilled.insert(terms.Of(file.entry.name));
   }
   LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
   std::set<std::string> changed;
@@ -231,7 +240,7 @@ Status CheckScopes(Table& table, const format::Root& draft, const std::string& m
     Status checked;
     if (mode == kByValues && refilled.contains(i)) {
       checked = ReplacedByValues(change);
-    } else if (change.overrules_folds || change.growing.contains(term.text)) {
+    } else if (change.overrules_folds) {
       continue;
     } else if (mode == kByValues) {
       checked = CheckRemovalByValues(change, term.text, changed, contents);
@@ -247,6 +256,7 @@ Status CheckScopes(Table& table, const format::Root& draft, const std::string& m
     if (!checked.ok() && checked.error().reason != Reason::kOutsideScope) return checked;
     problems.Check(AsTyped(change, term), checked);
   }
+  if (mode.empty() && problems.empty()) CheckMode(mode, change, problems);
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "publish/change/facts.h"
+#include "publish/change/growing.h"
 #include "publish/change/verdicts.h"
 #include "rules/judge.h"
 #include "rules/record/contents.h"
@@ -71,8 +72,9 @@ Arrivals ListArrivals(const Facts& facts, std::span<const Verdict> verdicts) {
 
 // A scope that is replaced has the rows of every name that it ever had. A rewrite may have moved
 // rows between all its scopes, and between names that it gives again.
-Status FoldScopes(const Change& change, const Terms& terms, std::span<const Removal> removals,
-                  const Arrivals& arrivals, rules::Contents& contents) {
+Status FoldScopes(const format::Root& root, const Change& change, const Terms& terms,
+                  std::span<const Removal> removals, const Arrivals& arrivals,
+                  rules::Contents& contents) {
   std::set<size_t> replaced;
   std::optional<std::string> rewritten;
   for (const auto& [name, term] : arrivals.terms) {
@@ -80,6 +82,9 @@ Status FoldScopes(const Change& change, const Terms& terms, std::span<const Remo
     const std::string& text = terms.all()[term].text;
     if (arrivals.by_name.at(name)->intent.rewrites)
       rewritten = rules::CommonScope(rewritten.value_or(text), text);
+  }
+  for (const std::string& name : change.growing) {
+    if (change.overrules_folds) contents.SetFold(name, std::nullopt);
   }
   std::set<std::string> names;
   for (const Removal& removal : removals) names.insert(removal.name);
@@ -90,7 +95,8 @@ Status FoldScopes(const Change& change, const Terms& terms, std::span<const Remo
   }
   for (const std::string& name : names) {
     const std::optional<size_t> term = terms.Of(name);
-    if (!term || change.growing.contains(name)) continue;
+    // A growing file that a reload lacks has been closed, and its name starts again.
+    if (!term || change.growing.contains(name) || (!rewritten && IsGrowing(root, name))) continue;
     std::optional<rules::Fold> fold;
     if (replaced.contains(*term) && (rewritten || !arrivals.by_name.contains(name)))
       fold = {rewritten.value_or(terms.all()[*term].text)};
@@ -109,9 +115,7 @@ Status RecordFile(const Change& change, uint64_t version, const rules::File& fil
   LACUNA_TRY(contents.Load({&published.id, 1}));
   contents.Add(published, more.place,
                is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce);
-  // With --keep-name the path says nothing of the name, and a job may use it for any scope.
-  const bool has_kept_name = more.term && !given.source.native().ends_with(published.name);
-  if (!syncs && !has_kept_name) contents.NoteSource(published, given.source);
+  if (!syncs) contents.NoteSource(published, given.source);
   if (!syncs) contents.NoteComing(published, version, IdentityOf(given));
   // An export's names are those of another table's files, whose rows it may have moved.
   if (given.exported && !more.term && !change.is_narrowed && !syncs) {
@@ -179,7 +183,7 @@ Result<Arrivals> SiftFiles(Table& table, const format::Root& root, const Change&
     if (verdicts[i] == Verdict::kTake && file.scope != Scope::kGrowing)
       LACUNA_TRY(RecordFile(change, root.number, file, facts.files[i], contents));
   }
-  LACUNA_TRY(FoldScopes(change, terms, removals, arrivals, contents));
+  LACUNA_TRY(FoldScopes(root, change, terms, removals, arrivals, contents));
   std::ranges::copy(change.aliases, std::back_inserter(arrivals.aliases));
   LACUNA_TRY(RecordAliases(arrivals.aliases, arrivals, contents));
   arrivals.index_notes = contents.Notes();

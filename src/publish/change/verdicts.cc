@@ -115,8 +115,8 @@ class Teller {
       case Verdict::kMayBeOriginal:
         return Fail(Code::kConflict, Reason::kExportedFile,
                     "the table was filled from an export, which may have this file's rows. Give "
-                    "all the originals with --replace-all. If the rows are new: `{}`",
-                    typed_.With("--append").Text());
+                    "all the originals with --replace-all. If this file's rows are new: `{}`",
+                    Alone(more).With("--allow-duplicates").Text());
       case Verdict::kOutsideScope:
         return OutsideScope();
       default:
@@ -160,14 +160,18 @@ class Teller {
 
   Error WasRolledBack(size_t i) const {
     const rules::Name name = facts_.command.files[i].name;
+    const TypedCommand unruled = typed_.Without({"--rolled-back"});
+    const rules::Intent& intent = facts_.command.files[i].intent;
+    const TypedCommand skipping =
+        intent.reapplies && !intent.only_new ? unruled.With("--append") : unruled;
     const bool had_replaced = name == rules::Name::kOther || name == rules::Name::kFolded;
     return InDoubt(
         "a rollback took it out of the table, and nothing tells whether it was bad or only went "
         "along. To keep such files out: `{}`. {}",
-        typed_.With("--rolled-back", kSkipThem).Text(),
+        skipping.With("--rolled-back", kSkipThem).Text(),
         had_replaced ? "To bring this one back, replace the same rows with it again"
                      : std::format("To bring them back: `{}`",
-                                   typed_.With("--rolled-back", kTakeThem).Text()));
+                                   unruled.With("--rolled-back", kTakeThem).Text()));
   }
 
   Error WasApplied(size_t i) const {

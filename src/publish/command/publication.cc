@@ -16,6 +16,7 @@
 #include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/table_formats.h"
+#include "rules/record/earlier_notes.h"
 
 namespace lacuna::publish {
 namespace {
@@ -108,6 +109,12 @@ Status Publication::Prepare() {
     change_.columns.allow_changes = own_.allow_column_changes;
   if (request_.spread) request_.properties[kSpreadProperty] = *request_.spread ? "" : "off";
   change_.properties = request_.properties;
+  if (head_ && !start_.properties.contains(kGoesByProperty) && !request_.allow_duplicates &&
+      !request_.replace_all && !start_.properties.contains(kFromExportProperty)) {
+    LACUNA_ASSIGN(const bool is_from_export,
+                  rules::HasUnrecordedExport(start_.tree, table_, change_.index_notes));
+    if (is_from_export) change_.properties[kFromExportProperty] = "true";
+  }
   if (request_.by_values) change_.properties[kGoesByProperty] = kByValues;
   change_.remarks = request_.remarks;
   LACUNA_TRY(ChooseOrder());
@@ -132,6 +139,7 @@ void Publication::SettleDoubts() {
 Status Publication::PrepareDeletion() {
   change_.replaces_rows = !request_.replace_where.empty();
   change_.delete_where = change_.replaces_rows ? request_.replace_where : request_.delete_where;
+  change_.replaced_folders = request_.replaced_folders;
   change_.keys = request_.keys;
   change_.chooser = &chooser_;
   change_.remover = &remover_;
@@ -349,6 +357,7 @@ Status Publication::TurnFoldersIntoCondition() {
                                           : GoesByValues(table_, head_->root));
   if (!by_values) return {};
   (replaces ? request_.replace_where : request_.delete_where) = condition;
+  if (replaces) request_.replaced_folders = folders;
   folders_ = std::exchange(folders, {});
   return {};
 }

@@ -156,7 +156,8 @@ StagedOptions Publication::AskedOptions(const Reading& reading) const {
   std::erase_if(options, [&](const StagedOption& option) {
     return option.name == "remove" || option.name == "key-folders" ||
            (option.name == "append" && unmended.lacked_append) ||
-           (option.name.ends_with("-where") && !folders_.empty());
+           ((option.name.ends_with("-where") || option.name == "replaced-folder") &&
+            !folders_.empty());
   });
   for (const std::string& name : folders_) {
     if (change_.replaces_rows) options.push_back({"replace", name});

@@ -32,7 +32,8 @@ Status Publication::CheckEarly() {
   if (head_) {
     LACUNA_ASSIGN(const std::string mode, ChooseMode(table_, head_->root, change_));
     Problems unsuited;
-    CheckMode(mode, change_, unsuited);
+    // Of a table whose names are in doubt, the commit tells more.
+    if (!mode.empty() || change_.terms.empty()) CheckMode(mode, change_, unsuited);
     LACUNA_TRY(unsuited.ToStatus());
   }
   std::vector<std::string> names;

@@ -103,6 +103,8 @@ Status AddOption(const StagedOption& option, PublishRequest& request) {
     request.resolved_removals.emplace(option.value, Digest::FromHex(option.detail));
   } else if (option.name == "replace") {
     AddOnce(request.replace, option.value);
+  } else if (option.name == "replaced-folder") {
+    AddOnce(request.replaced_folders, option.value);
   } else if (option.name == "growing") {
     AddOnce(request.growing, option.value);
   } else if (option.name == "drop-column") {
@@ -151,6 +153,8 @@ StagedOptions OptionsOf(const PublishRequest& request) {
     options.push_back({"remove", name, id ? id->Hex() : ""});
   }
   for (const std::string& name : request.replace) options.push_back({"replace", name});
+  for (const std::string& name : request.replaced_folders)
+    options.push_back({"replaced-folder", name});
   for (const std::string& name : request.growing) options.push_back({"growing", name});
   for (const std::string& name : request.columns.drop) options.push_back({"drop-column", name});
   for (const std::string& name : request.columns.add) options.push_back({"add-column", name});

@@ -173,8 +173,10 @@ bool ReadersMistakeFolders(const format::Root& root, std::span<const FileEntry> 
   const auto is_date = [&](const format::PartitionValue& value) {
     return format::FindColumn(root.columns, value.column)->type == "DATE";
   };
-  return std::ranges::any_of(files.front().partition, is_date) ||
-         !std::ranges::is_sorted(ExportPaths(files, true));
+  // Other readers go by the paths' bytes, and a publish by their numbers.
+  const std::vector<std::string> paths = ExportPaths(files, true);
+  return std::ranges::any_of(files.front().partition, is_date) || !std::ranges::is_sorted(paths) ||
+         !std::ranges::is_sorted(NameOrderKeys(paths));
 }
 
 std::string WithoutValueFolders(std::string name) {

@@ -1,5 +1,6 @@
 // The call of Contents that records what a rollback takes out.
 #include <algorithm>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "format/tree/changed_leaves.h"
@@ -54,6 +55,12 @@ Result<Notes> Contents::NotesOnRollback(const format::Root& head, const format::
     if (key.starts_with(FoldKey("")) && value.starts_with(kFoldedRows))
       folders.insert(value.substr(1));
   }
+  // Only --replace-all, or an earlier rollback, takes a note out. Any file may then have any rows.
+  LACUNA_ASSIGN(const auto differing, NotesSince(head.tree, earlier.tree, pages));
+  const auto keys = std::views::keys(differing);
+  LACUNA_ASSIGN(const auto left,
+                format::FindNotes(head.tree, pages, std::vector(keys.begin(), keys.end())));
+  if (std::ranges::count(left, "") > 0) folders.insert("");
   Contents kept(earlier, pages, {});
   for (const auto& [key, value] : undone) {
     const Digest id = ByteReader(std::string_view(key).substr(1)).Hash();

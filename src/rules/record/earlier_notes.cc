@@ -79,6 +79,22 @@ Result<std::set<std::string>> NamesInEarlierUpserts(const format::Tree& tree,
   return names;
 }
 
+Result<bool> HasUnrecordedExport(const format::Tree& tree, format::PageSource& pages,
+                                 std::map<std::string, std::string>& notes) {
+  // Later releases recorded the originals that such a file lists, and noted the other files here.
+  const std::string key = "untold";
+  LACUNA_ASSIGN(const std::string untold, FindNote(tree, pages, key));
+  if (!untold.empty()) return untold != kNoSuccessors;
+  LACUNA_ASSIGN(const auto records, format::RecordsWithPrefix(tree, pages, ""));
+  std::set<std::string_view> merged_here;
+  for (const format::Page::Name& record : records) merged_here.insert(record.absorber_name);
+  notes[key] = kNoSuccessors;
+  return std::ranges::any_of(records, [&](const format::Page::Name& record) {
+    return !format::IsNoteName(record.name) && format::IsMergedName(record.name) &&
+           !merged_here.contains(record.name);
+  });
+}
+
 Result<uint64_t> LastUntracedVersion(const format::Tree& tree, format::PageSource& pages) {
   LACUNA_ASSIGN(const auto files, ListPublished(tree, pages));
   std::vector<std::string> keys;

@@ -21,6 +21,12 @@ Result<bool> HasEarlierUpserts(const format::Tree& tree, format::PageSource& pag
 Result<std::set<std::string>> NamesInEarlierUpserts(const format::Tree& tree,
                                                     format::PageSource& pages);
 
+// Whether the tree has a merged file of another table, which 0.2.0 took from an export without
+// recording its originals. If that has to be looked up, this reads the whole name index, and adds a
+// note to `notes` that spares later calls.
+Result<bool> HasUnrecordedExport(const format::Tree& tree, format::PageSource& pages,
+                                 std::map<std::string, std::string>& notes);
+
 // The last version in which a release before 0.5.0, which noted no replacement, may have published
 // one of the tree's files. It is 0 if there is none. Reads the whole name index.
 Result<uint64_t> LastUntracedVersion(const format::Tree& tree, format::PageSource& pages);

@@ -7,7 +7,9 @@ import pytest
 
 from support.desk import Desk
 from support.kept.corrections import QUERY, trades
+from support.kept.exports import KINDS, write_hour
 from support.kept.faults import cluster_of, unpack
+from support.publishing import refusal, values
 
 
 @pytest.fixture
@@ -66,3 +68,14 @@ def test_an_upserted_table_takes_more_corrections_and_no_old_one(kept, tmp_path,
     desk.publish("./days")
     after = [(id, 9 if id in (11, 22) else price) for id, price in before]
     assert desk.rows("SELECT id, price FROM @") == after
+
+
+def test_a_table_that_0_2_0_made_from_an_export_does_not_take_the_originals(tmp_path):
+    lake = unpack("4b03eac-exports", tmp_path) / "lake"
+    with cluster_of(tmp_path) as cluster:
+        for table in KINDS:
+            before = values(cluster, table)
+            for hour in (4, 5):
+                assert "[exported_file]" in refusal(cluster, "publish", table, lake / table)
+                cluster.publish(table, write_hour(lake, table, hour), "--base", lake / table)
+            assert values(cluster, table) == [*before, 4, 4, 5, 5]

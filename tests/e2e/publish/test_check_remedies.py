@@ -75,7 +75,7 @@ def test_the_export_of_misread_files_knows_them(tmp_path, table):
     with cluster_of(tmp_path) as cluster:
         cluster.publish(table, "--remove=day=5/")
         cluster.run("export", table, tmp_path / "out")
-        cluster.publish(table, tmp_path / "out", "--replace-all")
+        cluster.publish(table, tmp_path / "out", "--replace-all", "--allow-duplicates")
         cluster.publish(table, lake)
         assert values(cluster, table) == [60, 61, 62, 63]
 

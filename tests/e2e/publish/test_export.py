@@ -118,7 +118,7 @@ def test_an_export_that_dies_among_its_last_steps_cannot_be_read(shared_cluster,
 
 
 def test_ordinary_folders_and_files_stay_as_they_are(shared_cluster, tmp_path):
-    names = [f"day=2027-01-05/sym=BRK.B/hour={hour}/part.parquet" for hour in (9, 10)]
+    names = [f"day=5/sym=BRK.B/hour={hour}/part.parquet" for hour in (8, 9)]
     for x, name in enumerate(names):
         write(tmp_path / "in" / name, x=[x], ts=pa.array([x], TIMES[0]))
     shared_cluster.publish("ordinary", tmp_path / "in")

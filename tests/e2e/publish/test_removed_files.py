@@ -4,7 +4,7 @@ from datetime import datetime
 
 import pytest
 
-from support.publishing import names, values, write
+from support.publishing import listing, names, refusal, values, write
 
 
 @pytest.fixture
@@ -163,8 +163,10 @@ def test_a_tables_export_in_its_place_keeps_the_same_files_out(cluster, table, l
     cluster.publish(table, "--delete-where=x = 2")
     cluster.publish(table, write(lake / "4.parquet", x=[4]))
     cluster.run("export", table, lake.parent / "out", "--at", version)
+    job = ("publish", table, lake.parent / "out", "--replace-all")
+    assert "[exported_file]" in refusal(cluster, *job)
     for _ in range(2):
-        cluster.publish(table, lake.parent / "out", "--replace-all")
+        cluster.run(*job, "--allow-duplicates")
     cluster.publish(table, lake)
     assert values(cluster, table) == ([1, 2, 3] if version == 1 else [3])
 
@@ -177,6 +179,12 @@ def test_an_export_keeps_out_the_equal_bytes_of_other_days(cluster, table, tmp_p
     cluster.publish(table, "--remove=day=1/")
     cluster.publish(table, "--delete-where=day = 2")
     cluster.run("export", table, tmp_path / "out")
-    cluster.publish(table, tmp_path / "out", "--replace-all")
+    cluster.publish(
+        table,
+        tmp_path / "out",
+        "--replace-all",
+        "--based-on",
+        listing(cluster, "log", table)[0]["token"],
+    )
     cluster.publish(table, lake)
     assert values(cluster, table, "day") == [3]

@@ -177,6 +177,21 @@ ROLLBACKS = {
         refused rows_in_doubt ./lake
         follow 1
         rows 10 11 20 21 30 31""",
+    "nor does one that replaced the whole table": f"""{FLAT}
+        write lake/all 10@1 20@1 30@1
+        publish ./lake/all.parquet --replace-all
+        rollback 1
+        refused rows_in_doubt ./lake --rolled-back take
+        refused rows_in_doubt ./lake
+        follow 1
+        rows 10 11 20 21 30 31""",
+    "nor does a new part of a folder that kept its names": f"""{DAYS}
+        write lake/tue/a 20@1
+        write lake/tue/b 21@1
+        publish ./lake --replace tue/
+        rollback 1
+        refused rows_in_doubt ./lake/tue/b.parquet --base ./lake --rolled-back take
+        rows 10 11 20 21 30 31""",
     "a skipped file leaves no gap": f"""{FLAT}
         write lake/2 20@1
         publish ./lake --replace 2.parquet
@@ -187,6 +202,14 @@ ROLLBACKS = {
     "an undone correction is asked about": f"""{FIXES}
         rollback 3
         refused rows_in_doubt ./fixes --upsert-by id --append
+        follow 1
+        rows 10 11@1 20 21 30 31
+        follow 2
+        rows 10 11@2 20 21 30 31""",
+    "a job that skips undone files drops no new correction with their bytes": f"""{FIXES}
+        rollback 3
+        rm fixes/1.parquet
+        refused rows_in_doubt ./fixes --upsert-by id --reapply --rolled-back skip
         follow 1
         rows 10 11@1 20 21 30 31
         follow 2
@@ -296,6 +319,54 @@ GROWING = {
         refused outside_scope ./lake --replace open.parquet --copies take
         follow 1
         rows 10 20""",
+    "it does not come back beside a rewrite of its rows": f"""{FLAT}
+        write lake/open 40
+        publish ./lake --growing open.parquet
+        write all 40 30 31 20 21 10 11
+        publish ./all.parquet --replace-all --based-on 2
+        refused outside_scope ./lake --growing open.parquet
+        rows 40 30 31 20 21 10 11""",
+    "its name may not be mistyped": f"""{FLAT}
+        write lake/today/open 40
+        refused no_such_file ./lake --growing open.parquet
+        follow 1
+        mv lake/today/open.parquet lake/4.parquet
+        publish ./lake --growing today/open.parquet
+        rows 10 11 20 21 30 31 40""",
+    "a job that does not name it does not double it once it is closed": """
+        write lake/mon/open 10
+        publish ./lake --growing mon/open.parquet
+        rm lake/mon
+        write lake/mon/closed 10 11
+        write lake/tue/open 20
+        refused rows_in_doubt ./lake/mon --base ./lake
+        refused rows_in_doubt ./lake --growing tue/open.parquet
+        follow 1
+        rows 10 11 20""",
+    "it is recorded once it is closed under its own name": """
+        write lake/1 10
+        publish ./lake --growing 1.parquet
+        write lake/2 20
+        publish ./lake --growing 2.parquet
+        publish ./lake --growing 2.parquet --append --remove 1.parquet
+        publish ./lake --growing 2.parquet
+        rows 20""",
+    "two feeds in one folder each have their own": """
+        write lake/a/open 10
+        write lake/b/open 11
+        publish ./lake/a --base ./lake --growing a/open.parquet
+        publish ./lake/b --base ./lake --growing b/open.parquet
+        write lake/a/open 10 12
+        publish ./lake/a --base ./lake --growing a/open.parquet
+        rows 11 10 12""",
+    "its folder may be loaded again while it is absent": """
+        write lake/d/open 10
+        publish ./lake --growing d/open.parquet
+        mv lake/d/open.parquet lake/d/1.parquet
+        publish ./lake --replace d/
+        write lake/d/open 11
+        publish ./lake --growing d/open.parquet
+        rows 10 11""",
     "it does not undo an upsert": """
         write lake/open 10 11
         publish ./lake --growing open.parquet
@@ -319,6 +390,14 @@ BY_NAMES = {
         rows 10 11 20@2 30@3
         publish ./lake/2.parquet --replace 2.parquet
         rows 10 11 20 21 30@3""",
+    "a file that kept another's name is still known by its path": f"""{FLAT}
+        write lake/2fixed 20@1
+        publish ./lake/2fixed.parquet --replace 2.parquet --keep-name
+        write lake/2fixed 20@2
+        refused name_in_use ./lake
+        follow 1
+        publish ./lake
+        rows 10 11 20@2 30 31""",
     "a partition is written again in other parts": f"""{PARTITIONS}
         rm lake/day=2
         write lake/day=2/b 20@1
@@ -460,6 +539,47 @@ BY_VALUES = {
         write again/x 20@4
         publish ./again/x.parquet --replace-where 'id BETWEEN 20 AND 29'
         rows 10 11@1 20@4 30@3 31""",
+    "each partition keeps its place, and none is emptied unasked": f"""{PARTITIONS}
+        write lake/day=1/a 10@1
+        write lake/day=3/a 30@1
+        refused outside_scope ./lake/day=1 --base ./lake --replace day=1/ --replace day=3/ --by-values
+        publish ./lake --replace day=1/ --replace day=3/ --by-values --stage ./list
+        publish --staged ./list
+        rows 10@1 20 21 30@1""",
+    "a late trade's file does not draw its day to the end": """
+        write big 10 20 21 30
+        publish ./big.parquet --by-values
+        write late 22
+        publish ./late.parquet --upsert-by id
+        write again 20@1 21@1 22@1
+        refused place_in_doubt ./again.parquet --replace-where id//10=2
+        compact
+        refused place_in_doubt ./again.parquet --replace-where id//10=2
+        follow 1
+        rows 10 30 20@1 21@1 22@1""",
+    "a span may start at the end of the file before": f"""{FLAT}
+        write span 11@1 20@1
+        publish ./span.parquet --replace-where 'id BETWEEN 11 AND 30' --by-values
+        rows 10 11@1 20@1 31""",
+    "a file without rows fills only its own partition": f"""{PARTITIONS}
+        write lake/day=1/empty
+        publish ./lake --by-values
+        rm lake/day=2
+        refused outside_scope ./lake --replace day=2/
+        refused outside_scope ./lake --replace-where day=2
+        write lake/day=3/a 30@1
+        publish ./lake --replace-where day=3
+        rows 10 11 20 21 30@1
+        write lake/day=2/empty
+        publish ./lake --replace day=2/
+        rows 10 11 30@1""",
+    "a file is not removed and added again beside its late trade": f"""{FLAT}
+        write late 32
+        publish ./late.parquet --upsert-by id --by-values
+        write lake/3 30 31 32
+        refused outside_scope ./lake --append --remove 3.parquet
+        follow 1 id>=30
+        rows 10 11 20 21 30 31 32""",
     "every new row must match": f"""{CORRECTED}
         write again 20@2 30@2
         refused outside_scope ./again.parquet --replace-where 'id BETWEEN 20 AND 29'
@@ -585,7 +705,7 @@ UPSERTS = {
         rows 10 11@1 20 21 30 31""",
     "old corrections stay out after the table takes its own export": f"""{FIXES}
         export ./out
-        publish ./out --replace-all
+        publish ./out --replace-all --based-on 4
         publish ./fixes --upsert-by id --append
         publish ./lake
         rows 10 11@2 20 21 30 31""",
@@ -623,6 +743,7 @@ EXPORTS = {
         export ./out
         copy: publish ./out
         copy: refused exported_file ./lake
+        copy: refused exported_file ./lake --append --delete-where id<20
         write new 40
         copy: publish ./new.parquet
         write late 22
@@ -643,6 +764,37 @@ EXPORTS = {
         mv out out2/again
         refused exported_file ./out2
         rows 10 20 30 11 21 31""",
+    "an older export does not shut a later file out unasked": f"""{FLAT}
+        export ./out
+        write lake/4 40
+        publish ./lake
+        refused exported_file ./out --replace-all
+        refused table_changed ./out --replace-all --based-on 1
+        rows 10 11 20 21 30 31 40""",
+    "a copy has the order of partitions that came late": """
+        write lake/h=10/a 10
+        publish ./lake
+        write lake/h=9/a 11
+        publish ./lake
+        export ./out
+        copy: publish ./out
+        copy: rows 10 11""",
+    "nor does a table that is synced from an export": f"""{FLAT}
+        compact
+        export ./out
+        copy: sync ./out
+        copy: refused exported_file ./lake
+        copy: rows 10 11 20 21 30 31""",
+    "a copy does not pass over an export that has gone back": f"""{FLAT}
+        export ./first
+        copy: publish ./first
+        write new 40
+        publish ./new.parquet --replace-all
+        export ./second
+        copy: publish ./second --replace-all
+        copy: refused exported_file ./first
+        copy: publish ./first --replace-all
+        copy: rows 10 11 20 21 30 31""",
     "an export replaces its scope only beside --based-on": f"""{PARTITIONS}
         publish --delete-where id=20 --mark
         export ./out --prefix day=2/

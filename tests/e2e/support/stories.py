@@ -15,6 +15,9 @@ import shlex
 import shutil
 from datetime import datetime
 
+import pyarrow as pa
+import pyarrow.parquet as pq
+
 from support.desk import Desk
 
 
@@ -47,9 +50,10 @@ class Story:
 
     def do_write(self, rest):
         name, *words = rest.split()
-        ids, prices = zip(*trades(words), strict=True)
+        ids, prices = zip(*trades(words or ["10"]), strict=True)
         times = [datetime(2027, 1, id // 10) for id in ids]
-        self.desk.write(f"{name}.parquet", id=ids, ts=times, price=prices)
+        rows = pa.table({"id": ids, "ts": times, "price": prices})
+        pq.write_table(rows.slice(0, len(words)), self.path(f"{name}.parquet"))
 
     def do_refused(self, rest):
         reason, _, arguments = rest.partition(" ")

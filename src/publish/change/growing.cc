@@ -1,0 +1,124 @@
+#include "publish/change/growing.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/text.h"
+#include "publish/change/facts.h"
+
+namespace lacuna::publish {
+namespace {
+
+using Sources = std::map<std::string, Path>;  // by name
+
+Sources Decode(const format::Root& root) {
+  Sources sources;
+  const auto found = root.properties.find(kGrowingProperty);
+  if (found == root.properties.end()) return sources;
+  const std::string bytes = Base64Decode(found->second).value_or("");
+  for (ByteReader in(bytes); in.ok() && !in.rest().empty();) {
+    const std::string name(in.String());
+    sources[name] = in.String();
+  }
+  return sources;
+}
+
+void Store(const Sources& sources, format::Root& root) {
+  ByteWriter out;
+  for (const auto& [name, source] : sources) {
+    out.String(name);
+    out.String(source.native());
+  }
+  root.properties[kGrowingProperty] = Base64Encode(out.view());
+  if (sources.empty()) root.properties.erase(kGrowingProperty);
+}
+
+// The folder at which the name starts.
+Path BaseOf(const std::string& name, Path source) {
+  for ([[maybe_unused]] const Path& part : Path(name)) source = source.parent_path();
+  return source;
+}
+
+// Another job may share the folder, and have a growing file of its own. That is still on disk.
+void CheckNotClosed(const Change& change, const std::string& name, const Path& source,
+                    const Arrivals& arrivals, Problems& problems) {
+  const auto is_beside = [&](const StagedFile* file) {
+    return !file->intent.doubles && !arrivals.terms.contains(file->entry.name) &&
+           BaseOf(file->entry.name, file->source) == BaseOf(name, source);
+  };
+  const auto other = std::ranges::find_if(arrivals.files, is_beside);
+  std::error_code ignored;
+  if (other == arrivals.files.end() || std::filesystem::exists(source, ignored)) return;
+  problems.Check((*other)->source.native(),
+                 Fail(Code::kConflict, Reason::kRowsInDoubt,
+                      "the table has the growing file '{}', which has left its folder, so this one "
+                      "may have its rows. To take that file out: `{}`. To keep its rows too: `{}`",
+                      name, change.typed.With("--growing", name).Text(),
+                      change.typed.With("--allow-duplicates").Text()));
+}
+
+// For a name that stands for no file. The growing file would go in as an ordinary one.
+void CheckNotMistyped(const Change& change, const std::string& name, const Arrivals& arrivals,
+                      Problems& problems) {
+  for (const StagedFile* file : arrivals.files) {
+    const std::string& given = file->entry.name;
+    if (change.growing.contains(given) || Path(given).filename() != Path(name).filename()) continue;
+    TypedCommand meant = change.typed;
+    for (TypedCommand::Word& word : meant.words) {
+      if (word.flag == "--growing" && word.value == name) word.value = given;
+    }
+    problems.Check("--growing " + name,
+                   Fail(Code::kNotFound, Reason::kNoSuchFile,
+                        "no file has that name in the table, but {} would be named '{}': `{}`",
+                        file->source.string(), given, meant.Text()));
+    return;
+  }
+}
+
+}  // namespace
+
+bool IsGrowing(const format::Root& root, const std::string& name) {
+  return Decode(root).contains(name);
+}
+
+Status TrackGrowingFiles(Table& table, const Change& change, std::span<const Removal> removals,
+                         Arrivals& arrivals, format::Root& draft, Problems& problems) {
+  Sources sources = Decode(draft);
+  if (sources.empty() && change.growing.empty()) return {};
+  const auto leaves = [&](const std::string& name) {
+    return change.replace_all || std::ranges::count(removals, name, &Removal::name) > 0;
+  };
+  std::erase_if(sources, [&](const auto& file) {
+    return leaves(file.first) || change.growing.contains(file.first);
+  });
+  LACUNA_ASSIGN(rules::Contents contents, rules::Contents::Open(draft, table));
+  for (const auto& [name, source] : Sources(sources)) {
+    const auto given = std::ranges::find_if(
+        change.files, [&](const StagedFile& file) { return file.entry.name == name; });
+    if (given != change.files.end() && arrivals.present.contains(name)) {
+      const rules::Published closed{name, given->published_id()};
+      LACUNA_TRY(contents.Load({&closed.id, 1}));
+      contents.Recall(closed, rules::Place::Of(given->entry.partition, given->source));
+      contents.NoteSource(closed, given->source);
+      contents.NoteComing(closed, draft.number, IdentityOf(*given));
+      sources.erase(name);
+    } else if (!change.overrules_folds) {
+      CheckNotClosed(change, name, source, arrivals, problems);
+    } else if (std::error_code ignored; !std::filesystem::exists(source, ignored)) {
+      sources.erase(name);
+    }
+  }
+  arrivals.index_notes.merge(contents.Notes());
+  for (const std::string& name : change.growing) {
+    if (const auto file = arrivals.by_name.find(name); file != arrivals.by_name.end()) {
+      sources[name] = file->second->source;
+    } else if (!leaves(name)) {
+      CheckNotMistyped(change, name, arrivals, problems);
+    }
+  }
+  Store(sources, draft);
+  return {};
+}
+
+}  // namespace lacuna::publish
