@@ -132,7 +132,11 @@ def assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
     assert cluster.publish("ticks", *second, "--id=second") == seen["log"][-2]["token"]
     assert heads(cluster)["ticks"] == seen["log"][0]["token"]
     cluster.publish("ticks", "--staged", store / "staged")
-    cluster.publish("ticks", "--remove=day=1/1.parquet", "--split-compacted")
+    removal = "publish", "ticks", "--remove=day=1/1.parquet", "--split-compacted"
+    if (done := cluster.run(*removal, check=False)).returncode != 0:
+        # Releases before 0.5.0 did not record whether corrections kept their files' names.
+        assert "a release before 0.5.0" in done.stderr
+        cluster.run(*removal, "--allow-duplicates")
     cluster.run("compact", "ticks")
     assert cluster.host.rows(QUERY) == answer([0, 2, 4, STAGED])
 

@@ -122,7 +122,9 @@ def test_a_pin_keeps_its_numbers_and_corrected_rows(make_cluster, tmp_path, lost
     cluster.publish("t", write(tmp_path / "a.parquet", id=[1, 2, 3], x=[4, 5, 6]))
     host.rows("SELECT id FROM t")
     host.restart()  # The database itself now has an earlier row of that file.
-    cluster.publish("t", write(tmp_path / "b.parquet", id=[2], x=[9]), "--upsert-by=id")
+    cluster.publish(
+        "t", write(tmp_path / "b.parquet", id=[2], x=[9]), "--upsert-by=id", "--by-values"
+    )
     sql = "SELECT x FROM t UNION ALL SELECT x FROM t AT (VERSION => 1)"
     host.run("fetch", sql, "--pin=p")
     before = host.rows(sql, at="p")

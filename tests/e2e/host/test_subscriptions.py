@@ -164,7 +164,7 @@ def test_a_live_tables_rows_come_once_and_in_order_through_its_merges(cluster):
         ("--replace=a.parquet", [2, 1, 1], [2], [1]),
         ("--replace=a.parquet", [2, 1], [2], []),
         ("--replace-all", [2, 3, 2, 1], [], [3]),
-        ("--upsert-by=id", [1, 3], [], [3]),
+        ("--upsert-by=id --by-values", [1, 3], [], [3]),
     ],
 )
 def test_new_rows_are_a_correction_only_if_one_went(shared_cluster, means, ids, went, came):
@@ -172,7 +172,7 @@ def test_new_rows_are_a_correction_only_if_one_went(shared_cluster, means, ids, 
     add(shared_cluster, 1, 2, 2, table=table, name="a.parquet")
     updates = lacuna.connect(shared_cluster.host.config).subscribe(f"FROM {table}", new_rows=True)
     name = "a.parquet" if "replace" in means else "b.parquet"
-    add(shared_cluster, *ids, table=table, flags=[means], name=name)
+    add(shared_cluster, *ids, table=table, flags=means.split(), name=name)
     update = next(updates)
     assert (update.correction, ids_of(update)) == (bool(went), came)
     assert ids_of(update.removed) == went if went else update.removed is None
@@ -224,13 +224,13 @@ def test_a_merge_and_a_compaction_are_no_correction(make_cluster, tmp_path):
     assert (update.correction, ids_of(update)) == (False, list(range(20, 2 * (2 + MERGED_AT))))
 
 
-@pytest.mark.parametrize("means", ["--replace=a.parquet", "--upsert-by=id"])
+@pytest.mark.parametrize("means", ["--replace=a.parquet", "--upsert-by=id --by-values"])
 def test_a_whole_answer_is_a_correction_if_rows_were_replaced_by_equal_ones(shared_cluster, means):
     table = f"t{uuid.uuid4().hex}"
     add(shared_cluster, 1, 2, table=table, name="a.parquet")
     updates = lacuna.connect(shared_cluster.host.config).subscribe(f"FROM {table} ORDER BY id")
     assert ids_of(next(updates)) == [1, 2]
     name = "a.parquet" if "replace" in means else "b.parquet"
-    add(shared_cluster, 2, 1, table=table, flags=[means], name=name)
+    add(shared_cluster, 2, 1, table=table, flags=means.split(), name=name)
     update = next(updates)
     assert (update.correction, ids_of(update)) == (True, [1, 2])

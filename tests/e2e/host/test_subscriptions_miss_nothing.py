@@ -119,7 +119,7 @@ def test_the_command_outlasts_an_outage_between_a_corrections_two_answers(make_c
     with relay_for(cluster) as relay:
         token = publish(cluster, old)
         assert cluster.host.rows(sql) == sum_of(old)
-        publish(cluster, new, "--delete-where=id = 3", "--mark")
+        publish(cluster, new, "--delete-where=id = 3", "--mark", "--append")
         relay.refuse["ranges"] = Reply(200, b"", declared_bytes=1)
         flags = "--new-rows", "--format=json", f"--after={token}", "--count=1"
         with started(cluster.host, "subscribe", sql, *flags) as command:

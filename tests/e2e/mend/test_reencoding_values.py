@@ -13,6 +13,13 @@ from support.publishing import plain_duckdb
 from support.seeded_files import NESTINGS, TYPES, chunks_of, nestings_of, stored_file, write_seeded
 
 
+def assert_is_known_as_a_copy(cluster, table, path):
+    before = cluster.host.rows(f"SELECT count(*) FROM {table}")
+    done = cluster.run("publish", table, path, "--copies=skip")
+    assert "leaving out" in done.stderr or "already as asked" in done.stderr
+    assert cluster.host.rows(f"SELECT count(*) FROM {table}") == before
+
+
 def bits_of(array):
     """Arrays without floats or nesting, which are equal only if every bit that counts is."""
     if isinstance(array, pa.ChunkedArray):
@@ -70,7 +77,7 @@ def test_every_value_survives_and_a_second_pass_changes_nothing(shared_cluster, 
 
     again = stored_file(cluster, f"{table}_again", stored, tmp_path)
     assert again.read_bytes() == stored.read_bytes()
-    assert "already as asked" in cluster.run("publish", table, stored).stderr
+    assert_is_known_as_a_copy(cluster, table, stored)
 
 
 @pytest.mark.parametrize("kind", ["int32", "int64"])
@@ -128,8 +135,8 @@ def test_noisy_floats_are_stored_split_and_exported_plain(shared_cluster, tmp_pa
         found = cluster.host.arrow(f"FROM {table} WHERE n >= {first}")
         assert_same_bits(found.cast(expected.schema), expected[first:], first)
 
-    for same in (source, shutil.copy(exported, tmp_path / "other.parquet")):
-        assert "already as asked" in cluster.run("publish", table, same).stderr
+    assert "already as asked" in cluster.run("publish", table, source).stderr
+    assert_is_known_as_a_copy(cluster, table, shutil.copy(exported, tmp_path / "other.parquet"))
     again = stored_file(cluster, f"{table}_again", exported, tmp_path)
     assert again.read_bytes() == exported.read_bytes()
     cluster.publish(table, "--delete-where=n < 2")

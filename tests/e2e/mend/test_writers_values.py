@@ -150,10 +150,13 @@ def test_a_file_that_an_earlier_release_read_otherwise_goes_in_once(tmp_path, ki
         before = heads(cluster), values(cluster, kind, "day")
         assert set(before[1]) == {3}
         cluster.publish(kind, lake)
-        cluster.publish(kind, lake / "day=3/a.parquet")
+        cluster.publish(kind, lake / "day=3/a.parquet", "--base", lake)
         cluster.run("publish", kind, lake, "--stage", tmp_path / "list")
         cluster.run("commit", tmp_path / "list")
         assert (heads(cluster), values(cluster, kind, "day")) == before
+        # Without its folder the file has a second name, which one new version records.
+        first, second = (cluster.publish(kind, lake / "day=3/a.parquet") for _ in range(2))
+        assert first == second and values(cluster, kind, "day") == before[1]
 
 
 MORNING = [dt.time(9), dt.time(10), None]

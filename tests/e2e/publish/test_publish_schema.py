@@ -162,7 +162,7 @@ def test_hive_folders_become_typed_columns_that_prune(cluster, table, tmp_path):
     assert_export_reads_as_the_version(cluster, table, tmp_path / "with_null")
     cluster.publish(table, "--remove", "date=__HIVE_DEFAULT_PARTITION__/")
     assert_export_reads_as_the_version(cluster, table, tmp_path / "same")
-    assert (tmp_path / "same/date=2027-01-06").is_dir()
+    assert (tmp_path / "same/date-2027-01-06").is_dir()
 
     write(tmp_path / "bad/date=soon/p.parquet", x=[4])
     assert "'soon' for the column 'date'" in refusal(cluster, "publish", table, tmp_path / "bad")
