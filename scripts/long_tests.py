@@ -7,7 +7,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-LONG_S = 30
+LONG_S = 45
 
 
 def main() -> None:
