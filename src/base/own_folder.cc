@@ -22,7 +22,10 @@ Status CheckFolderIsOwnOrFree(FileSystem& file_system, const Path& folder,
       return ::fnmatch(name.c_str(), entry.c_str(), 0) == 0;
     };
     if (std::ranges::none_of(layout.names, matches)) continue;
-    if (const auto inside = file_system.List(folder / entry); inside && inside->empty()) continue;
+    if (auto inside = file_system.List(folder / entry)) {
+      std::erase(*inside, "lost+found");  // A new disk that is mounted there has one.
+      if (inside->empty()) continue;
+    }
     return Fail(Code::kInvalid, Reason::kFolderNotEmpty,
                 "{0} was not made by a Lacuna {1}, which would overwrite or empty it; give the {1} "
                 "a folder of its own, such as {2}, or move that away [folder_not_empty]",

@@ -67,3 +67,14 @@ def test_cluster_up_does_not_move_into_a_folder_where_its_names_are_taken(tmp_pa
     done = run("cluster", "up", "--dir", tmp_path, check=False, timeout=60)
     assert done.returncode == 1 and "was not made by a Lacuna cluster" in done.stderr
     assert mine.read_text() == "mine" and len(list(tmp_path.iterdir())) == 1
+
+
+def test_a_new_disk_may_be_mounted_at_a_folder_of_a_node(cluster, append):
+    for node, folder in ((cluster.origin, "bucket"), (cluster.host, "spill")):
+        node.destroy()
+        (node.data / "lost+found").mkdir(parents=True)
+        (node.data / folder / "lost+found").mkdir(parents=True)
+        node.start()
+        assert (node.data / folder / "lost+found").exists()
+    append(cluster, "t", 1)
+    assert values(cluster, "t") == [1]
