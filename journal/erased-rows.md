@@ -27,6 +27,9 @@ Nothing shows whether an upload that no version has contains the erased rows. It
 the output of a merger that died. So `erase` reports every staged file that the latest version lacks, once it has given
 running publishes 3 seconds to end. It does not discard them unasked, since tonight's list may be among them.
 
+At first an origin only remembered that a stage had ended, until its sweep dropped the stage. A restart in between brought the stage back
+for 7 days, though `erase --discard-staged` had exited with 0. The end is now on disk before the origin answers.
+
 ## Objects
 
 One proposal was to give a folder one tier, delete borrowing, and sweep by listing. We kept borrowing and only list to report.
@@ -43,4 +46,5 @@ marked, until the real loan replaces it.
 ## Backups
 
 `backup DIR TABLE --prune` could have meant "also if it is dropped". But that is a nightly job's command line, and a mistaken
-drop is what a backup is for. So it takes its own option, and the tier's word that the drop is final.
+drop is what a backup is for. So it takes its own option, and the tier's word that the drop is final. An earlier backup's note of the drop
+is not enough, since the drop may have been undone before the tier was lost.

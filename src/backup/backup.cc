@@ -155,10 +155,15 @@ class Backer {
     if (found.version) {
       return is_copied ? Status() : refuse("a later table has its name, so back that up too");
     }
-    // A table that the tier merely lacks may be one that it has lost.
-    if (!index.dropped.contains(table) && !(found.dropped && (found.descends || !last))) {
+    // A table that the tier merely lacks may be one that it has lost. That an earlier backup saw it
+    // dropped proves nothing, since the drop may have been undone.
+    if (!found.dropped || (last && !found.descends)) {
       LACUNA_ASSIGN(const auto blobs, folder_.ListBlobs(table));
-      if (last) return refuse("the tier has no record of dropping the table that the backup has");
+      if (last) {
+        return refuse(
+            "the tier has no record of dropping the table that the backup has; to be rid of its "
+            "rows all the same, back up to a new folder, and delete this one");
+      }
       if (blobs.empty()) return refuse("neither the tier nor the backup has such a table");
     }
     index.tables.erase(table);

@@ -14,6 +14,11 @@ struct EraseArguments : TableArguments {
   bool discards_staged = false;
 };
 
+Status DealWithLeftovers(publish::Table& table, const EraseArguments& arguments) {
+  if (arguments.discards_staged) LACUNA_TRY(publish::EndAllStages(table));
+  return publish::CheckNoLeftovers(table);
+}
+
 Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
   publish::Table& table = session.table();
   const auto erase = [&]() -> Result<publish::Erased> {
@@ -22,7 +27,12 @@ Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
     if (arguments.dry_run) return publish::PlanErasure(head, files);
     return publish::Erase(table, head, files, session.workspace());
   };
-  LACUNA_ASSIGN(const publish::Erased done, table.OnLiveHead(erase));
+  const Result<publish::Erased> erased = table.OnLiveHead(erase);
+  if (!erased && erased.error().reason == Reason::kTableDropped && arguments.discards_staged) {
+    session.Tell(std::format("{} has been dropped, so no version was made", table.name()));
+    return DealWithLeftovers(table, arguments);
+  }
+  LACUNA_ASSIGN(const publish::Erased done, erased);
   const std::string work = std::format("{} from {} of {}", Count(done.rows, "marked row"),
                                        Count(done.files, "file"), FormatSize(done.bytes));
   const Json counts = {{"erased_rows", done.rows}, {"files", done.files}, {"bytes", done.bytes}};
@@ -35,8 +45,7 @@ Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
                 "erased {}; earlier versions keep them until `lacuna expire {}` takes those", work,
                 table.name()));
   LACUNA_TRY(PrintOutcome(session, done.outcome, arguments.json, counts));
-  if (arguments.discards_staged) LACUNA_TRY(publish::EndAllStages(table));
-  return publish::CheckNoLeftovers(table);
+  return DealWithLeftovers(table, arguments);
 }
 
 }  // namespace

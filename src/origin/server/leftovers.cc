@@ -25,7 +25,7 @@ struct OwnStagesReply {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnStagesReply, staged)
 
-OwnStagesReply OwnStages(Core& core, const OwnStagesRequest& asked) {
+Result<OwnStagesReply> OwnStages(Core& core, const OwnStagesRequest& asked) {
   const auto& [table, request] = asked;
   OwnStagesReply reply;
   for (const Leases::Stage& stage : core.leases().List(table)) {
@@ -39,12 +39,18 @@ OwnStagesReply OwnStages(Core& core, const OwnStagesRequest& asked) {
       }
     }
   }
+  if (request.ends_all_stages || !request.end_stages.empty()) LACUNA_TRY(core.leases().Flush());
   return reply;
 }
 
 net::LeftoversReply GatherStages(Core& core, const OwnStagesRequest& asked) {
   Peers& peers = core.peers();
-  net::LeftoversReply all{.staged = OwnStages(core, asked).staged};
+  net::LeftoversReply all;
+  if (Result<OwnStagesReply> own = OwnStages(core, asked)) {
+    all.staged = std::move(own->staged);
+  } else {
+    all.silent.insert(peers.self());
+  }
   std::set<std::string> up;
   for (const net::Member& member : peers.membership().members) {
     (peers.IsUp(member.address) ? up : all.silent).insert(member.address);
@@ -123,7 +129,8 @@ Result<std::string> AnswerLeftovers(Core& core, const net::Identity& client, std
 Result<std::string> AnswerOwnStages(Core& core, std::string_view body) {
   LACUNA_ASSIGN(const auto asked, net::FromJson<OwnStagesRequest>(body));
   LACUNA_TRY(format::CheckTableName(asked.table));
-  return net::ToJson(OwnStages(core, asked));
+  LACUNA_ASSIGN(const OwnStagesReply reply, OwnStages(core, asked));
+  return net::ToJson(reply);
 }
 
 }  // namespace lacuna::origin

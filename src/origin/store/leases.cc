@@ -14,6 +14,8 @@ constexpr const char* kSchema =
 // A stage's age is that of its newest row.
 constexpr const char* kRenew = "INSERT OR REPLACE INTO leases VALUES (?, ?, ?, ?, ?)";
 constexpr const char* kInsert = "INSERT OR IGNORE INTO leases VALUES (?, ?, ?, ?, ?)";
+constexpr const char* kSetTime = "UPDATE leases SET time_us = ? WHERE name = ? AND stage = ?";
+constexpr int64_t kEndedUs = 0;  // The time in the rows of a stage that has been ended.
 
 // However old the wall clock makes a stage at startup, it gets this long to be renewed.
 constexpr Duration kGraceAfterRestart = std::chrono::hours(1);
@@ -45,7 +47,8 @@ Status Leases::Load() {
     Stage& stage = EnterLocked(table, std::string(row.Bytes(1)), {&blob, 1}).stage;
     stage.inherited = true;
     // Earlier releases took that name for a stage like any other.
-    ProlongLocked(table, stage, stage.name == net::kNoStage ? opened_ : opened_ + left);
+    const bool is_over = stage.name == net::kNoStage || row.Int(4) == kEndedUs;
+    if (ProlongLocked(table, stage, is_over ? opened_ : opened_ + left)) stage.ended = is_over;
   };
   return database_->Query("SELECT name, stage, kind, digest, time_us FROM leases", enter);
 }
@@ -127,7 +130,7 @@ void Leases::Adopt(const std::string& table, const std::string& stage,
   const int64_t time_us =
       WallMicros() - std::chrono::ceil<std::chrono::microseconds>(latest - lapses).count();
   Entry& entry = EnterLocked(table, stage, blobs);
-  QueueRowsLocked(kInsert, table, stage, blobs, time_us);
+  QueueRowsLocked(kInsert, table, stage, blobs, entry.stage.ended ? kEndedUs : time_us);
   if (entry.stage.ended || !ProlongLocked(table, entry.stage, lapses) || entry.blobs.empty())
     return;
   entry.stage.inherited = entry.stage.inherited || lapses - grace_ < opened_;
@@ -143,6 +146,8 @@ void Leases::End(const std::string& table, const std::string& stage) {
   ending.lapses = Clock::now();
   ending.ended = true;
   lapsing_[{ending.lapses, &ending}] = table;
+  open_batch_->writes.emplace_back(
+      [=](Database& database) { return database.Run(kSetTime, kEndedUs, table, stage); });
 }
 
 void Leases::Drop(const std::string& table, const Stage& stage) {

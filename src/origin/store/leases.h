@@ -45,7 +45,7 @@ class Leases {
   void Adopt(const std::string& table, const std::string& stage, std::span<const BlobId> blobs,
              Deadline lapses);
   // Makes the stage lapse now. Only its publisher can renew it after that, and no other origin's
-  // lease does. Only this process remembers it.
+  // lease does. Durable with the next Flush().
   void End(const std::string& table, const std::string& stage);
   // Forgets the stage, unless it has changed since it was listed. Durable with the next Flush().
   void Drop(const std::string& table, const Stage& stage);

@@ -1,11 +1,13 @@
 """Erased rows leave the origins and the backups, or a command fails and says where they are."""
 
+import contextlib
+
 import pytest
 
 from harness.program import wait_until
 from harness.tier import blob_paths
 from support.publishing import listing, refusal, values, write
-from support.tiers import lose_tier
+from support.tiers import lose_tier, start_all
 
 SECRET = "a row that must go"
 
@@ -82,6 +84,40 @@ def test_erase_fails_until_staged_copies_are_discarded(make_cluster, tmp_path, o
     assert values(cluster, "t") == [1]
 
 
+@pytest.mark.parametrize("origins", [1, 3])
+@pytest.mark.parametrize("end", ["commit", "discard"])
+def test_a_stage_that_was_ended_stays_so_after_a_crash(make_cluster, tmp_path, origins, end):
+    cluster = make_cluster(origins=origins, controls=True)
+    file = with_secret(tmp_path / "a.parquet")
+    cluster.run("publish", "t", file, "--stage", tmp_path / "list")
+    with contextlib.ExitStack() as stack:
+        for origin in cluster.origins:  # No sweep forgets the stage before the crash.
+            stack.enter_context(origin.controls.holding("repair"))
+        if end == "commit":
+            cluster.run("commit", tmp_path / "list")
+        else:
+            cluster.publish("t", file)
+            cluster.run("erase", "t", "--discard-staged")
+        for origin in cluster.origins:
+            origin.kill()
+    start_all(cluster.origins)
+    cluster.publish("t", "--delete-where=x = 2")
+    expire(cluster)
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+    assert values(cluster, "t") == [1]
+
+
+def test_the_staged_files_of_a_dropped_table_can_be_discarded(cluster, tmp_path):
+    file = with_secret(tmp_path / "a.parquet")
+    cluster.run("publish", "t", file, "--stage", tmp_path / "list")
+    cluster.publish("t", file)
+    cluster.run("drop", "t", "--grace=0")
+    assert "has been dropped" in refusal(cluster, "erase", "t")
+    assert "no table" in refusal(cluster, "erase", "typo", "--discard-staged")
+    assert cluster.run("erase", "t", "--discard-staged").stdout == ""
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+
+
 def test_erase_cannot_vouch_for_an_origin_that_is_down(make_cluster, tmp_path):
     cluster = make_cluster(origins=4)
     cluster.publish("t", with_secret(tmp_path / "a.parquet"))
@@ -129,4 +165,17 @@ def test_a_prune_keeps_a_table_that_is_not_dropped_for_good(cluster, append, tmp
     lose_tier(cluster)
     assert "no record of dropping" in refusal(cluster, "backup", vault, "--prune-dropped=t")
     cluster.run("restore", vault)
+    assert values(cluster, "t") == [1, 2]
+
+
+def test_a_prune_keeps_a_lost_table_whose_drop_was_undone(cluster, tmp_path):
+    vault = tmp_path / "vault"
+    cluster.publish("t", with_secret(tmp_path / "a.parquet"))
+    cluster.run("backup", vault)
+    cluster.run("drop", "t")
+    cluster.run("backup", vault)
+    cluster.run("drop", "t", "--undo")
+    lose_tier(cluster)
+    assert "no record of dropping" in refusal(cluster, "backup", vault, "--prune-dropped=t")
+    cluster.run("restore", vault, "t")
     assert values(cluster, "t") == [1, 2]
