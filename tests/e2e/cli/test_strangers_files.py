@@ -78,3 +78,13 @@ def test_a_new_disk_may_be_mounted_at_a_folder_of_a_node(cluster, append):
         assert (node.data / folder / "lost+found").exists()
     append(cluster, "t", 1)
     assert values(cluster, "t") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host takes over an empty spill/")
+def test_a_node_deletes_nothing_from_an_empty_folder_that_it_found(cluster):
+    cluster.host.destroy()
+    (cluster.host.data / "spill").mkdir(parents=True)
+    cluster.host.start()
+    mine = plant(cluster.host.data / "spill/20270110/a.parquet")
+    cluster.host.restart()
+    assert mine.exists()

@@ -179,3 +179,12 @@ def test_a_prune_keeps_a_lost_table_whose_drop_was_undone(cluster, tmp_path):
     assert "no record of dropping" in refusal(cluster, "backup", vault, "--prune-dropped=t")
     cluster.run("restore", vault, "t")
     assert values(cluster, "t") == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only erase looks for staged copies")
+def test_a_deletion_that_erases_tells_of_staged_copies(cluster, tmp_path):
+    file = with_secret(tmp_path / "a.parquet")
+    for _ in range(2):
+        cluster.run("publish", "t", file, "--stage", tmp_path / "list")
+    cluster.run("commit", tmp_path / "list")
+    assert "--discard-staged" in cluster.run("publish", "t", "--delete-where=x = 2").stderr
