@@ -169,4 +169,5 @@ busy. The builds and linters that filled the rest ran beside the tests that meas
 | Ending waits in the harness | Little to gain. At a load of 56, a lone origin and its host start in 0.6 s and a tier in 3 s, and either stops in 0.1 s. `wait_settled` on a new tier takes 0.15 s. |
 | Sharing more clusters | Not done. The estimate above stands, at under a tenth of the release run. |
 
-The new schedule has not been timed on a quiet machine. From the processor time of the steps we expect 22 to 25 minutes, which would still miss the aim.
+The new schedule has not been timed on a quiet machine. Beside other work, at a load of up to 200, the release tests took 1,026 s and 15,700 processor seconds, so they alone
+need 8 minutes of all 32 cores. If the sanitized suites have grown as much, the whole takes about 25 minutes. The aim is then out of reach of any schedule, and needs cheaper tests.
