@@ -46,7 +46,9 @@ could already read a file as 0.2.0 did. Each later rule now names the last relea
 Such a job's next file has instants, where the table has local times. That would have been a `type_mismatch`. Stored legacy
 timestamps therefore get the second reading that INT96 has: the column becomes zoned, and the old values become right.
 
-## Not checked
+## Lists that are longer than their row group
 
-A list with more rows than the flat columns beside it, in a row group that counts those rightly, still loses the extra rows
-of the list. No reader takes such a file, and finding it would decode every nested leaf twice.
+At first only flat columns were counted, since counting a list's rows decodes it a second time. So a list with more rows than
+the flat columns beside it lost its extra rows silently. Now each chunk with more values than its group has rows is counted, on
+all of the file's threads. The extra time has not been measured. `check` still counts only flat columns, or it would fetch every
+list of a table, so it does not find such a file if release 0.5.0 stored it.

@@ -117,10 +117,11 @@ class Planner {
                     : std::vector<IntegerRange>(input.metadata().num_columns())),
         scope_(edits.columns),
         metadata_(input.metadata()),
-        undecodable_(metadata_.num_columns()) {}
+        undecodable_(metadata_.num_columns()) {
+    if (reading_ == Reading::kToday) RefuseUncountedRows(input_, search);
+  }
 
   Plan Run() && {
-    if (reading_ == Reading::kToday) RefuseUncountedRows(input_);
     for (int i = 0; i < metadata_.num_row_groups(); ++i) Measure(i);
     if (std::ranges::any_of(plan_.row_groups, [](const auto& group) { return group.pieces > 1; })) {
       plan_.findings.push_back(

@@ -2,11 +2,13 @@
 #pragma once
 
 #include "mend/cells.h"
+#include "mend/stored_ranges.h"
 
 namespace lacuna::mend {
 
-// Throws Failure (bad_footer) if a row group's columns have more rows than it says. The footer's
-// counts of values settle that, unless they disagree or every leaf is in a list.
-void RefuseUncountedRows(const Input& input);
+// Throws Failure (bad_footer) if a row group's columns have more rows than it says. It reads each
+// chunk that has more values than its group has rows, as most lists do. A search that trusts
+// statistics reads a list only if the file has no other leaf.
+void RefuseUncountedRows(const Input& input, const RangeSearch& search);
 
 }  // namespace lacuna::mend

@@ -242,6 +242,17 @@ def test_uncounted_rows_are_refused(cluster, table, path, shape, counted):
     assert values(cluster, table, "count(*)") == [2000]
 
 
+@pytest.mark.parametrize("beside", [7, [7]], ids=["flat", "list"])
+@pytest.mark.parametrize("long", [[1, 2], [], None, [[1], [2, 3]]])
+def test_one_list_with_uncounted_rows_is_refused(cluster, table, path, beside, long):
+    write_miscounted(path, {"x": [beside] * 5, "v": [long or [1], *[long] * 4]}, 3)
+    with annotated.edited_footer(path) as footer:
+        first = footer[odd_files.ROW_GROUPS][1][1][0][odd_files.CHUNKS][1][1][0]
+        first[odd_files.CHUNK_METADATA][1][5][1] = 3  # Its num_values now agrees with the group.
+    message = refusal(cluster, "publish", table, path)
+    assert "bad_footer" in message and "3 rows in row group 0, but the column 'v." in message
+
+
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 def test_bare_lz4_blocks_from_a_java_writer(cluster, table, path, version):
     rows = {"v": range(5000), "name": [f"n{i % 7}" for i in range(5000)]}
