@@ -116,7 +116,7 @@ Writer::Report Writer::TakeReport() {
 
 Writer::Report Writer::Write(RowBatch batch) {
   Status sound = CheckRows(*batch.rows);
-  if (sound && batch.rows->num_rows() > 0) sound = RefuseIndexInMetadata(*batch.rows->schema());
+  if (sound && batch.rows->num_rows() > 0) sound = RefuseIndexInMetadata(*batch.rows);
   const uint64_t bytes = BytesOf(*batch.rows);
   std::string schema = batch.rows->schema()->ToString(/*show_metadata=*/false);
   MutexLock lock(mutex_);

@@ -162,6 +162,24 @@ def test_a_channel_that_keeps_its_columns_may_add_one_beside_anothers(shared_clu
     assert in_order(shared_cluster, table, "own") == [None, None, 2]
 
 
+@pytest.mark.parametrize("ids", [[1, 2, 3], [9, 8, 7], [8, 9, 10], [7, None, 9], list("abc")])
+def test_an_arrow_tables_index_may_not_differ_from_its_namesake(shared_cluster, table, ids):
+    frame = pd.DataFrame({"id": pd.array(ids)}, pd.RangeIndex(7, 10, name="id"))
+    with open_writer(shared_cluster, table) as writer:
+        with pytest.raises(lacuna.BadBatch, match="both named"):
+            writer.write(pa.Table.from_pandas(frame))
+        writer.write(pa.Table.from_pandas(frame, preserve_index=False))
+    assert in_order(shared_cluster, table, "id") == ids
+
+
+@pytest.mark.parametrize("ids", [range(7, 10), range(9, 0, -3)])
+def test_an_arrow_tables_index_may_repeat_a_column(shared_cluster, table, ids):
+    rows = pa.Table.from_pandas(pd.DataFrame({"id": list(ids)}, pd.Index(ids, name="id")))
+    assert rows.schema.pandas_metadata["index_columns"][0]["kind"] == "range"
+    assert feed(shared_cluster, table, stream_of(*rows.to_batches(max_chunksize=2)))[0] == 0
+    assert in_order(shared_cluster, table, "id") == list(ids)
+
+
 def test_a_replay_may_start_inside_a_frame_with_an_index(shared_cluster, table):
     frame = FRAME.set_axis(pd.RangeIndex(7, 9, name="seq"))
     for some in (frame[:1], frame):
