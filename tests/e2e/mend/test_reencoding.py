@@ -65,7 +65,7 @@ def test_the_bytes_that_a_host_fetches_of_each_writers_ticks(
 def test_the_table_remembers_keep_encoding_until_it_is_told_otherwise(cluster, table, tmp_path):
     cluster.publish(table, save(tmp_path, 0), "--keep-encoding")
     cluster.publish(table, save(tmp_path, 1))
-    assert listing(cluster, "schema", table)["properties"] == {"keep_encoding": "true"}
+    assert listing(cluster, "schema", table)["properties"]["keep_encoding"] == "true"
     cluster.publish(table, "--re-encode")
     cluster.publish(table, save(tmp_path, 2))
     cluster.publish(table, save(tmp_path, 3), "--keep-encoding", "--stage", tmp_path / "list")
@@ -97,13 +97,15 @@ def test_the_same_data_goes_in_once_however_it_is_stored(cluster, tmp_path, befo
     assert cluster.publish(table, lake) == token
     assert stored_bytes(cluster) < size + files[0].stat().st_size / 4
 
-    assert cluster.publish(table, shutil.copy(files[0], tmp_path / "copy.parquet")) == token
+    copy = shutil.copy(files[0], tmp_path / "copy.parquet")
+    assert "same bytes as '0.parquet'" in refusal(cluster, "publish", table, copy)
     cluster.publish(table, lake, "--stage", tmp_path / "list")
     assert cluster.publish(table, "--staged", tmp_path / "list") == token
     cluster.run("export", table, tmp_path / "out")
     assert cluster.publish(table, tmp_path / "out") == token
     exported = shutil.copy(tmp_path / "out/0.parquet", tmp_path / "exported.parquet")
-    assert cluster.publish(table, exported) == token
+    cluster.publish(table, exported, "--copies", "skip")
+    assert count(cluster, table) == 2 * ROWS
 
     cluster.run("compact", table)
     cluster.publish(table, lake)

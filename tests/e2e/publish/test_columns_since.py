@@ -19,7 +19,7 @@ def rewrite(cluster, tmp_path, whole):
 
 def replace_by_export(cluster, tmp_path):
     cluster.run("export", "t", tmp_path / "out")
-    cluster.publish("t", tmp_path / "out", "--replace-all")
+    cluster.publish("t", tmp_path / "out", "--replace-all", "--allow-duplicates")
 
 
 @pytest.mark.parametrize("whole", [False, True])
@@ -95,7 +95,8 @@ def test_a_list_fills_no_new_column_with_one_that_was_dropped_before_it(
     cluster.publish("t", "--drop-column=px")
     for x, px, flags in ((1, 777, []), (2, 2, ["--add-column=px"]), (3, 3, ["--add-column=px"])):
         file = write(tmp_path / f"{x}.parquet", x=[x], px=[px])
-        cluster.run("publish", "t", file, *flags, "--stage", tmp_path / str(x))
+        vouched = ["--allow-duplicates"] * replaced  # The export's values span the file's.
+        cluster.run("publish", "t", file, *flags, *vouched, "--stage", tmp_path / str(x))
     cluster.run("commit", tmp_path / "2")
     if replaced:
         replace_by_export(cluster, tmp_path)

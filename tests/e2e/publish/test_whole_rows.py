@@ -62,7 +62,7 @@ def test_a_sort_key_does_not_pass_to_another_column(desk):
 def test_folders_still_give_their_column_after_the_tables_own_export(desk):
     desk.publish(desk.write("lake/day=1/09.parquet", id=[1]))
     desk.run("export @ ./out --values-in-files")
-    desk.publish("./out --replace-all")
+    desk.publish("./out --replace-all --allow-duplicates")
     desk.publish(desk.write("lake/day=2/10.parquet", id=[2]))
     assert desk.column("day") == [1, 2]
 
