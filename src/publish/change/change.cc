@@ -297,7 +297,14 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
     // A rollback must know that such a file had the place of others.
     const bool is_new_in_scope =
         arrivals.terms.contains(name) && !removals.empty() && !leaving.contains(name);
-    if (change.is_narrowed || is_new_in_scope) edit.notes.insert(rules::NoteOnCut(name));
+    if (!change.is_narrowed && !is_new_in_scope) continue;
+    auto note = rules::NoteOnCut(name);
+    const auto folder = std::ranges::find_if(change.terms, [&](const auto& term) {
+      return term.first.ends_with('/') && name.starts_with(term.first);
+    });
+    if (folder != change.terms.end() && !change.is_narrowed && !file->intent.rewrites)
+      note.second = folder->first;
+    edit.notes.insert(std::move(note));
   }
   staying.Update(root, first_new_id, removed, edit);
   LACUNA_ASSIGN(const Arranged arranged, Arrange(table, before, root, change, removed, arrivals,

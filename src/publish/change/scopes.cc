@@ -52,11 +52,27 @@ std::string AsTyped(const Change& change, const Terms::Term& term) {
   return (term.replaces ? "--replace " : "--remove ") + term.text;
 }
 
+// Whether the command removes rows and appends others, and replaces none.
+bool IsWindow(const Change& change) {
+  const auto appends = [](const StagedFile& file) { return file.intent.appends; };
+  return !change.terms.empty() && std::ranges::any_of(change.files, appends) &&
+         std::ranges::count(std::views::values(change.terms), true) == 0;
+}
+
+TypedCommand WithDeletion(const Change& change) {
+  return change.typed.Without({"--remove", "--remove-list", "--based-on"})
+      .With("--delete-where", "CONDITION");
+}
+
 Error ReplacedByValues(const Change& change) {
+  const std::string window =
+      IsWindow(change)
+          ? ". If their rows are new, say which are to leave: `" + WithDeletion(change).Text() + "`"
+          : "";
   return Fail(Code::kConflict, Reason::kOutsideScope,
               "the table goes by values, so rows may have left that name and others may belong to "
-              "it. Say which rows the files replace, with a condition such as \"day = 5\": `{}`",
-              WithCondition(change.typed, true).Text());
+              "it. Say which rows the files replace, with a condition such as \"day = 5\": `{}`{}",
+              WithCondition(change.typed, true).Text(), window);
 }
 
 Error RemovedByValues(const Change& change, std::string_view why) {
@@ -64,10 +80,7 @@ Error RemovedByValues(const Change& change, std::string_view why) {
               "the table goes by values, and {}. Say which rows are to leave: `{}`. Or add "
               "--allow-duplicates to take out only the rows that are stored under that name, which "
               "brings no corrected row back",
-              why,
-              change.typed.Without({"--remove", "--remove-list", "--based-on"})
-                  .With("--delete-where", "CONDITION")
-                  .Text());
+              why, WithDeletion(change).Text());
 }
 
 Error Folded(const Change& change, const std::string& name, const rules::Fold& fold) {
@@ -85,10 +98,9 @@ Error Folded(const Change& change, const std::string& name, const rules::Fold& f
                             : fold.holder.ends_with('/') ? "other files of " + fold.holder
                                                          : "'" + fold.holder + "'";
   const std::string all = fold.holder.empty() ? "--replace-all" : "--replace " + fold.holder;
-  const TypedCommand by_values =
-      change.files.empty() ? change.typed.Without({"--remove", "--remove-list", "--based-on"})
-                                 .With("--delete-where", "CONDITION")
-                           : WithCondition(change.typed, false);
+  const TypedCommand by_values = change.files.empty() || IsWindow(change)
+                                     ? WithDeletion(change)
+                                     : WithCondition(change.typed, false);
   return Fail(
       Code::kConflict, Reason::kOutsideScope,
       "the rows that '{}' once had may now be in {}. Give all of those rows with {}, or say "

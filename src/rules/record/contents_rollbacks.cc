@@ -37,11 +37,14 @@ Result<Notes> NotesSince(const format::Tree& earlier, const format::Tree& head,
 // The holder of the rows whose place a file of this name had in the undone versions, if any.
 std::optional<std::string> ScopeReplacedBy(const std::string& name, const Notes& undone,
                                            const std::set<std::string>& folders) {
-  if (undone.contains(CutKey(name))) return "";
+  // The note names a folder if the file came as a new part of it.
+  const auto cut = undone.find(CutKey(name));
+  if (cut != undone.end() && !cut->second.ends_with('/')) return "";
   for (size_t end = 0; end <= name.size(); ++end) {
     if ((end == 0 || name[end - 1] == '/') && folders.contains(name.substr(0, end)))
       return name.substr(0, end);
   }
+  if (cut != undone.end()) return cut->second;
   return std::nullopt;
 }
 

@@ -191,7 +191,11 @@ ROLLBACKS = {
         publish ./lake --replace tue/
         rollback 1
         refused rows_in_doubt ./lake/tue/b.parquet --base ./lake --rolled-back take
-        rows 10 11 20 21 30 31""",
+        rows 10 11 20 21 30 31
+        write lake/tue/a 20@2
+        write lake/tue/b 21@2
+        publish ./lake --replace tue/
+        rows 10 11 20@2 21@2 30 31""",
     "a skipped file leaves no gap": f"""{FLAT}
         write lake/2 20@1
         publish ./lake --replace 2.parquet
@@ -242,6 +246,20 @@ WINDOWS = {
     "a window may reuse its names": f"""{FLAT}
         write lake/1 40
         publish ./lake --append --remove 1.parquet
+        rows 20 21 30 31 40""",
+    "by values it does so with a condition": f"""{FLAT}
+        publish --by-values
+        write lake/1 40
+        refused outside_scope ./lake --append --remove 1.parquet
+        follow 2 id<20
+        rows 20 21 30 31 40""",
+    "and so it does after a rewrite": f"""{FLAT}
+        write again/1 10
+        write again/2 11 20 21 30 31
+        publish ./again --replace-all --based-on 1
+        write lake/4 40
+        refused outside_scope ./lake --append --remove 1.parquet
+        follow 1 id<20
         rows 20 21 30 31 40""",
     "a folder that has the removed day can be read in two ways": f"""{PARTITIONS}
         refused place_in_doubt ./lake --remove day=1/
