@@ -54,6 +54,7 @@ class Placing {
   Status FindLeaving(publish::Table& table, const format::Tree& tree) {
     std::vector<std::string> names;
     const std::map<std::string, Digest> gone = difference_.Unwanted();
+    names.reserve(gone.size());
     for (const auto& [name, id] : gone) names.push_back(name);
     for (const publish::StagedFile& file : change_.files) {
       if (difference_.Has(file.entry.name)) names.push_back(file.entry.name);

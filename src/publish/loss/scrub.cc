@@ -40,7 +40,7 @@ Result<std::vector<Result<bool>>> FindLost(Table& table, std::span<const Digest>
   }
   LACUNA_TRY(ParallelFor(to_read.size(), workspace.jobs, [&](size_t n) -> Status {
     const size_t i = to_read[n];
-    const Status read = ReadEveryByte(table, files[i], workspace);
+    Status read = ReadEveryByte(table, files[i], workspace);
     if (read) return {};
     if (read.error().code == Code::kCancelled) return read;
     if (!IsAnswerOfLoss(read.error()) && read.error().code != Code::kCorrupt) {

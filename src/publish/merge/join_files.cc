@@ -203,6 +203,7 @@ Digest KindOf(const FileEntry& file, const Footer& footer, const format::Root& r
 std::vector<FileRun> RunsThatKeepChunks(const format::Root& root, std::span<const FileEntry> files,
                                         std::span<const FooterPtr> footers) {
   std::vector<Digest> kinds;
+  kinds.reserve(files.size());
   for (size_t i = 0; i < files.size(); ++i) kinds.push_back(KindOf(files[i], *footers[i], root));
   std::vector<FileRun> runs;
   bool last_is_small = false;
