@@ -155,8 +155,7 @@ class Exporter {
  public:
   Exporter(Table& table, const format::Root& root, std::span<const FileEntry> files,
            const ExportTarget& target, const Rewriter& rewrite, const Workspace& workspace)
-      : table_(table),
-        root_(root),
+      : root_(root),
         files_(files),
         folder_(target.folder),
         rewrite_(rewrite),
@@ -310,7 +309,6 @@ class Exporter {
     return true;
   }
 
-  Table& table_;
   const format::Root& root_;
   std::span<const FileEntry> files_;
   const Path folder_;

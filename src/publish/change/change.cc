@@ -21,6 +21,7 @@
 #include "publish/change/growing.h"
 #include "publish/change/marking.h"
 #include "publish/change/removals.h"
+#include "publish/change/row_chooser.h"
 #include "publish/change/scopes.h"
 #include "publish/change/sift.h"
 #include "publish/columns/passed_names.h"
@@ -189,6 +190,26 @@ void CheckExportHasAllRows(const format::Root& head, const Change& change, Probl
            change.typed.With("--allow-duplicates").Text()));
 }
 
+// For a table that goes by names. A window's new rows never match what it deletes.
+Status CheckBringsNoCorrection(const format::Root& draft, const Change& change,
+                               const Arrivals& arrivals, Problems& problems) {
+  if (!change.deletes() || arrivals.files.empty()) return {};
+  if (!change.delete_where.empty()) {
+    Change arriving = change;
+    arriving.files.clear();
+    for (const StagedFile* file : arrivals.files) arriving.files.push_back(*file);
+    LACUNA_ASSIGN(const auto counts, change.chooser->CountMatching(draft, arriving));
+    if (std::ranges::max(counts) == 0) return {};
+  }
+  problems.Check(change.delete_where.empty() ? "--delete-keys" : "--delete-where",
+                 Fail(Code::kConflict, Reason::kOutsideScope,
+                      "the files may bring the deleted rows back under other names, and this table "
+                      "goes by names. If their rows are new, publish them in a command of their "
+                      "own. To have the table go by values for good: `{}`",
+                      change.typed.With("--by-values").Text()));
+  return {};
+}
+
 // `root` has the files that stay.
 void NoteWhetherFromExport(const Change& change, const Arrivals& arrivals, format::Root& root) {
   if (root.tree.summary.files > 0 || arrivals.files.empty() || change.based_on) return;
@@ -253,6 +274,8 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   if (!applied && problems.empty()) {
     CheckScopesAreFilled(root, change, problems);
     CheckExportHasAllRows(before, change, problems);
+    if (mode != kByValues && (removed.rows > 0 || !removals.empty()))
+      LACUNA_TRY(CheckBringsNoCorrection(root, change, arrivals, problems));
     LACUNA_TRY(TrackGrowingFiles(table, change, removals, arrivals, root, problems));
   }
   const bool same_files = arrivals.files.empty() && removals.empty() && removed.rows == 0 &&

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/text.h"
 #include "publish/change/facts.h"
+#include "publish/record/extent.h"
 
 namespace lacuna::publish {
 namespace {
@@ -58,6 +59,33 @@ void CheckNotClosed(const Change& change, const std::string& name, const Path& s
                       change.typed.With("--allow-duplicates").Text()));
 }
 
+// For a job that knows of no growing file, wherever its folder is. A closed file has every row that
+// it had while it grew, so its size or its bounds can clear it.
+Status CheckNoneIsClosedForm(Table& table, const format::Root& draft, const Change& change,
+                             const std::string& name, const Arrivals& arrivals,
+                             Problems& problems) {
+  LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&name, 1}));
+  if (!found.front() || found.front()->entry.live_rows() == 0) return {};
+  const Extent grown = ExtentOf(found.front()->entry, draft);
+  const uint64_t least = found.front()->absorbed ? 1 : found.front()->entry.live_rows();
+  for (const StagedFile* file : arrivals.files) {
+    if (file->intent.doubles || arrivals.terms.contains(file->entry.name) ||
+        Path(file->entry.name).parent_path() != Path(name).parent_path() ||
+        file->entry.live_rows() < least ||
+        !std::ranges::equal(ExtentOf(*file, draft).columns, grown.columns, MayShareValue))
+      continue;
+    problems.Check(file->source.native(),
+                   Fail(Code::kConflict, Reason::kRowsInDoubt,
+                        "it may have the rows of the table's growing file '{}'. If so, wait until "
+                        "that file is gone or has started again, and run: `{}`. If its rows are "
+                        "new: `{}`",
+                        name, change.typed.With("--growing", name).Text(),
+                        change.typed.With("--allow-duplicates").Text()));
+    break;
+  }
+  return {};
+}
+
 // For a name that stands for no file. The growing file would go in as an ordinary one.
 void CheckNotMistyped(const Change& change, const std::string& name, const Arrivals& arrivals,
                       Problems& problems) {
@@ -108,6 +136,8 @@ Status TrackGrowingFiles(Table& table, const Change& change, std::span<const Rem
     } else if (std::error_code ignored; !std::filesystem::exists(source, ignored)) {
       sources.erase(name);
     }
+    if (problems.empty() && change.growing.empty())
+      LACUNA_TRY(CheckNoneIsClosedForm(table, draft, change, name, arrivals, problems));
   }
   arrivals.index_notes.merge(contents.Notes());
   for (const std::string& name : change.growing) {

@@ -275,6 +275,7 @@ Status CheckScopes(Table& table, const format::Root& draft, const std::string& m
 Result<std::set<std::string>> FindChangedByValues(Table& table, const format::Tree& tree,
                                                   const std::set<std::string>& names) {
   std::vector<std::string> keys;
+  keys.reserve(names.size());
   for (const std::string& name : names) keys.push_back(rules::NoteOnCut(name).first);
   LACUNA_ASSIGN(const auto cuts, format::FindNotes(tree, table, keys));
   LACUNA_ASSIGN(const auto upserted, rules::NamesInEarlierUpserts(tree, table));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "format/columns/partition.h"
 
 namespace lacuna::publish {
 namespace {
@@ -215,8 +216,17 @@ class Teller {
     std::vector<Terms::Term> scopes = terms_.all();
     if (std::ranges::any_of(scopes, &Terms::Term::replaces))
       std::erase_if(scopes, [](const Terms::Term& term) { return !term.replaces; });
-    return scopes.size() == 1 && (scopes.front().text.ends_with('/') || files == 1) &&
-           !IsMergedName(scopes.front().text);
+    if (scopes.size() != 1) return false;
+    const std::string& scope = scopes.front().text;
+    const auto kept = format::PartitionOf(scope.ends_with('/') ? scope + "file" : scope);
+    if (!kept.ok()) return false;
+    for (const StagedFile& file : change_.files) {
+      for (const format::PartitionValue& own : file.entry.partition) {
+        const auto value = std::ranges::find(*kept, own.column, &format::PartitionValue::column);
+        if (value != kept->end() && value->text != own.text) return false;
+      }
+    }
+    return (scope.ends_with('/') || files == 1) && !IsMergedName(scope);
   }
 
   Error Unplaced() const {

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include "format/columns/partition.h"
 #include "format/request.h"
 #include "format/tree/tree.h"
 #include "publish/change/already_done.h"
@@ -74,8 +75,8 @@ Publication::Scoped Publication::Scoped::Of(const PublishRequest& request) {
 
 Status Publication::Prepare() {
   LACUNA_TRY(FindInputs());
-  if (request_.keep_name) LACUNA_TRY(KeepName());
   LACUNA_ASSIGN(head_, request_.start ? request_.start : table_.Head());
+  if (request_.keep_name) LACUNA_TRY(KeepName());
   LACUNA_TRY(TurnFoldersIntoCondition());
   std::ranges::copy(request_.replace, std::back_inserter(request_.remove));
   std::ranges::copy(request_.growing, std::back_inserter(request_.remove));
@@ -337,7 +338,21 @@ Status Publication::KeepName() {
                 "[outside_scope]",
                 WithCondition(request_.typed, false).Text());
   }
+  LACUNA_ASSIGN(const auto kept,
+                format::PartitionOf(scope.ends_with('/') ? scope + "file" : scope));
+  const format::Root latest = head_ ? head_->root : format::Root();
+  rules::PlaceComparer places(latest.columns);
   for (InputFile& input : inputs_) {
+    for (const Path& folder : input.absolute_path.parent_path()) {
+      const auto own = format::ParsePartitionFolder(folder.native());
+      if (!own || !places.Contradicts(rules::Place::Of({&*own, 1}), rules::Place::Of(kept)))
+        continue;
+      return Fail(Code::kInvalid, Reason::kBadPartition,
+                  "{} lies in {}/, but --keep-name would give it the value of '{}'. If that is "
+                  "meant, move it out of that folder. Otherwise give `--remove {} --append` in the "
+                  "place of --replace and --keep-name [bad_partition]",
+                  input.path.string(), folder.string(), scope, scope);
+    }
     if (!scope.ends_with('/')) input.name = scope;
     if (!input.name.starts_with(scope)) input.name.insert(0, scope);
   }

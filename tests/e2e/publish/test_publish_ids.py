@@ -108,7 +108,7 @@ def test_a_nightly_deletion_that_lost_its_token_skips_no_rows(cluster, table, fi
 @pytest.mark.parametrize("merged", [False, True])
 def test_a_span_that_is_replaced_again_keeps_no_stray_row(cluster, table, file, merged):
     cluster.publish(table, file("a", 1, 50))
-    job = ("publish", table, file("span", 51), "--delete-where=x >= 50", "--append")
+    job = ("publish", table, file("span", 51), "--delete-where=x >= 50", "--append", "--by-values")
     cluster.run(*job)
     if merged:
         cluster.run("compact", table)

@@ -49,10 +49,11 @@ def test_a_day_whose_empty_hour_was_merged_with_another_day_is_replaced(
         write(tmp_path / "b.parquet", x=[day, day]),
         f"--delete-where=x = {day}",
         "--append",
+        "--by-values",
     )
     assert cluster.publish(*job) == cluster.publish(*job)
     assert values(cluster, "t") == [1] * (day - 1) + [day, day, 3, 4]
     corrected = write(tmp_path / "c.parquet", x=[30])
-    cluster.publish("t", corrected, "--remove=c.parquet")
+    cluster.publish("t", corrected, "--replace-where=x IN (3, 30)")
     assert [x for (x,) in cluster.host.rows("SELECT x FROM t") if x > 2] == [30, 4]
     assert values(cluster, "t") == [1] * (day - 1) + [day, day, 4, 30]

@@ -286,6 +286,20 @@ WINDOWS = {
         refused place_in_doubt ./again.parquet --delete-where 'id BETWEEN 20 AND 29'
         follow 2
         rows 10 11 20@1 22@1 30 31""",
+    "a correction beside a deletion makes the table go by values": f"""{DAYS}
+        write fix 21@1
+        refused outside_scope ./fix.parquet --append --delete-where id=21
+        follow 1
+        write lake/tue/a 20@2 21@2
+        refused outside_scope ./lake --replace tue/
+        follow 1 id//10=2
+        rows 10 11 20@2 21@2 30 31""",
+    "a kept name does not change the value of a file's folder": f"""{PARTITIONS}
+        write mine/day=4/a 40
+        refused bad_partition ./mine/day=4/a.parquet --replace day=2/a.parquet --keep-name
+        refused bad_partition ./mine/day=4 --replace day=2/ --keep-name
+        publish ./mine/day=4 --remove day=2/ --append --base ./mine
+        rows 10 11 30 31 40""",
     "a file is not left out while its rows are deleted": f"""{FLAT}
         write lake/4 40
         refused place_in_doubt ./lake --delete-where id<20
@@ -323,6 +337,23 @@ GROWING = {
         write lake/open 20
         publish ./lake --growing open.parquet
         rows 10 20""",
+    "a plain job does not add the closed file beside it": """
+        write lake/open 10
+        publish ./lake --growing open.parquet
+        write lake/1 10 11
+        refused rows_in_doubt ./lake
+        write lake/open 20
+        follow 1
+        rows 10 11 20""",
+    "nor from a folder that has moved": """
+        write lake/open 10
+        publish ./lake --growing open.parquet
+        mv lake moved
+        rm moved/open.parquet
+        write moved/1 10 11
+        refused rows_in_doubt ./moved
+        follow 1
+        rows 10 11""",
     "its job may have a window": f"""{FLAT}
         write lake/open 40
         publish ./lake --growing open.parquet --append --remove 1.parquet
