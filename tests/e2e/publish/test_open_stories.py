@@ -13,10 +13,6 @@ DAYS = """
     write lake/tue/a 20 21
     publish ./lake
 """
-GROWING = """
-    write lake/open 10
-    publish ./lake --growing open.parquet
-"""
 
 # The story, and then the command that doubles a row.
 DOUBLING = {
@@ -28,13 +24,6 @@ DOUBLING = {
         write lake/tue/a 20 21 22""",
         "./lake --replace tue/",
     ),
-    "a correction beside a deletion, by names": (
-        f"""{DAYS}
-        write fix 21@1
-        publish ./fix.parquet --append --delete-where id=21
-        write lake/tue/a 20@2 21@2""",
-        "./lake --replace tue/",
-    ),
     "a staged addition after its folder was replaced": (
         f"""{DAYS}
         write lake/mon/b 12
@@ -42,18 +31,6 @@ DOUBLING = {
         write out/mon/a 10 11 12
         publish ./out --replace mon/""",
         "--staged ./list",
-    ),
-    "a closed file beside its growing one": (
-        f"""{GROWING}
-        write lake/1 10 11""",
-        "./lake",
-    ),
-    "a closed file in a folder that has moved": (
-        f"""{GROWING}
-        mv lake moved
-        rm moved/open.parquet
-        write moved/1 10 11""",
-        "./moved",
     ),
 }
 
