@@ -21,14 +21,14 @@ set(patterns base/*.cc format/*.cc mirror/*.cc sim/contents.cc sim/disk.cc sim/t
     fill/peer/site/note.cc
     origin/fleet/fleet.cc origin/fleet/fleet_wire.cc origin/fleet/symptoms.cc origin/store/stub.cc
     host/wire/request*.cc host/wire/json_outline.cc publish/input/staged_file.cc cli/config_file.cc cli/user_file.cc
-    cli/command.cc cli/plan/machine_list.cc postgres/catalog.cc postgres/parameters.cc postgres/session_state.cc
+    cli/command.cc cli/standard_output.cc cli/plan/machine_list.cc postgres/catalog.cc postgres/parameters.cc postgres/session_state.cc
     postgres/settings.cc postgres/spelling.cc postgres/wire.cc postgres/words.cc
     postgres/relations.cc
     host/reuse/shelf_format.cc query/postgres/zone_names.cc
     mend/calendar.cc mend/variant_json.cc sync/delta/roaring.cc sync/iceberg/avro.cc
     sync/spark/batch.cc sync/metadata_json.cc publish/input/table_formats.cc
     publish/input/input_files.cc publish/head/channel.cc
-    publish/input/provenance_text.cc origin/catalog/messages.cc)
+    origin/catalog/messages.cc)
 list(TRANSFORM patterns PREPEND ${root}/src/)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${patterns})
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")

@@ -111,8 +111,8 @@ def test_a_sync_keeps_a_closed_file_before_the_open_one(desk):
     times = [datetime.datetime(2027, 1, 5, hour) for hour in range(4)]
     desk.write("lake/08.parquet", ts=times[:1], x=[0])
     growing = desk.write("lake/open.parquet", ts=times[1:3], x=[1, 2])
-    desk.run("sync @ ./lake")
+    desk.run("sync @ ./lake --growing open.parquet")
     growing.rename(growing.with_stem("09"))
     desk.write("lake/open.parquet", ts=times[3:], x=[3])
-    desk.run("sync @ ./lake")
+    desk.run("sync @ ./lake --growing open.parquet")
     assert desk.column("x") == [0, 1, 2, 3]
