@@ -2,6 +2,7 @@
 #include "net/tls/authority.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
 
 #include "base/result_testing.h"
 #include "net/http/client.h"
@@ -16,6 +17,9 @@ using namespace std::chrono_literals;
 class AuthorityTest : public testing::Test {
  protected:
   static std::unique_ptr<HttpServer> ServeGrants(std::shared_ptr<TlsContext> tls) {
+    // As a daemon does, make the logger before any thread. spdlog is not instrumented, so
+    // ThreadSanitizer can't see the guard that orders its first use by two threads.
+    spdlog::default_logger();
     return *HttpServer::Start(LoopbackOptions(std::move(tls)), [](BlockingExchange& exchange) {
       static_cast<void>(exchange.Respond({.body = exchange.peer()->read_tables.at(0)}));
     });
