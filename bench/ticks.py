@@ -108,6 +108,10 @@ class Question:
             files = [str(file) for file in self.files]
             return plain.execute(self.sql("read_parquet($1)"), [files]).fetchall()
 
+    @property
+    def columns_read(self) -> tuple[str, ...]:
+        return ("ts", *self.columns)
+
     @functools.cached_property
     def ranges(self) -> list[ByteRange]:
         """The chunks that it reads, and their files' footers."""
@@ -116,7 +120,7 @@ class Question:
             metadata = footer(file)
             size = metadata.serialized_size
             ranges.append(ByteRange(file, file.stat().st_size - 8 - size, size))
-            leaves = [metadata.schema.names.index(name) for name in ("ts", *self.columns)]
+            leaves = [metadata.schema.names.index(name) for name in self.columns_read]
             for group in map(metadata.row_group, range(metadata.num_row_groups)):
                 for chunk in map(group.column, leaves):
                     start = chunk.dictionary_page_offset or chunk.data_page_offset

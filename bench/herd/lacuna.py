@@ -58,7 +58,7 @@ class Lacuna(System):
         write_bundles(self.folder, placements, self._program)
         self._start_all(placements, "catalog", {})
         self.origins = self._start_all(placements, "origin", {"metrics_listen": METRICS})
-        wait_until(lambda: all(self._fetch(o, "health") for o in self.origins), "the origins")
+        self.wait_for_origins()
         # The hosts share this machine, so none may take all of its cores or disk.
         settings = {"threads": 2, "disk_budget": "4G", **self._host_settings}
         if self._can_follow:
@@ -71,6 +71,9 @@ class Lacuna(System):
         removals = [f"--remove={file.name}" for file in self.plan.replaced_files]
         self._tokens.clear()
         self.publish(*self._under_replaced_names(), *removals)
+
+    def wait_for_origins(self) -> None:
+        wait_until(lambda: all(self._fetch(o, "health") for o in self.origins), "the origins")
 
     def _under_replaced_names(self) -> list[Path]:
         """A file takes the place of another by having its name."""
@@ -122,12 +125,13 @@ class Lacuna(System):
         own = (str(cores[at % len(cores)]) for at in range(first, first + count))
         return [*enter, "taskset", "-c", ",".join(own)]
 
+    def run_publisher(self, *arguments: Argument) -> str:
+        command = [self._program, *arguments, "--config", self.folder / "publisher/config.toml"]
+        return subprocess.check_output([*self._enter("publisher"), *map(str, command)], text=True)
+
     def publish(self, *arguments: Argument) -> None:
-        config = self.folder / "publisher/config.toml"
-        command = [self._program, "publish", "ticks", *arguments, "--config", config]
-        command += () if self._encode else keep_encoding(self._program)
-        token = subprocess.check_output([*self._enter("publisher"), *map(str, command)], text=True)
-        self._tokens.append(token.strip())
+        flags = () if self._encode else keep_encoding(self._program)
+        self._tokens.append(self.run_publisher("publish", "ticks", *arguments, *flags).strip())
 
     def append(self) -> None:
         self.publish(*self.plan.appended_files)
