@@ -30,6 +30,7 @@
 #include "query/postgres/rewrite.h"
 #include "query/postgres/rules.h"
 #include "query/postgres/scopes.h"
+#include "query/postgres/span_days.h"
 #include "query/postgres/spans.h"
 #include "query/postgres/spellings.h"
 #include "query/postgres/syntax.h"
@@ -419,6 +420,7 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   duck::ExtensionLoader loader(database, "lacuna");
   RegisterArithmetic(loader);
   RegisterCasts(loader);
+  RegisterChecksOfDays(loader);
   RegisterEstimates(loader);
   RegisterFences(loader);
   RegisterJsonFields(loader);
@@ -428,9 +430,9 @@ void RegisterDialect(duck::DatabaseInstance& database) {
   RegisterRules(loader);
   RegisterSpans(loader);
   auto& steps = duck::DBConfig::GetConfig(database).optimizer_extensions;
-  steps.insert(steps.begin(),
-               {FenceStep(), PlanStep<RefuseEstimatedResults>(), PlanStep<RefuseOtherSpellings>(),
-                PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
+  steps.insert(steps.begin(), {FenceStep(), PlanStep<RefuseEstimatedResults>(),
+                               PlanStep<RefuseOtherSpellings>(), PlanStep<KeepDaysOfSpans>(),
+                               PlanStep<MendCasts>(), PlanStep<GuardEstimates>(), FrameStep()});
   steps.push_back(PlanStep<MendDifferences>());
   // The optimizer works out constants, and finds the functions of what it copies again by name.
   steps.push_back(PlanStep<CheckResults>());

@@ -1,5 +1,7 @@
 #include "query/types/column_tracer.h"
 
+#include <utility>
+
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/list.hpp"
@@ -21,6 +23,14 @@ std::vector<bool> ColumnTracer::Visit(duck::LogicalOperator& step) {
   }
   outer_ = outer;
   Note(step, inputs);
+  // Each round of a recursion reads the one before, so marks spread until no column gains one.
+  if (step.type == Type::LOGICAL_RECURSIVE_CTE) {
+    std::vector<bool> marks;
+    for (const duck::ColumnBinding& column : step.GetColumnBindings())
+      marks.push_back(marked_.contains(column));
+    std::vector<bool>& known = ctes_[step.Cast<duck::LogicalRecursiveCTE>().table_index];
+    if (std::exchange(known, marks) != marks) return Visit(step);
+  }
   std::vector<bool> columns;
   for (const duck::ColumnBinding& column : step.GetColumnBindings())
     columns.push_back(marked_.contains(column));

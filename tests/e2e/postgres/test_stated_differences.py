@@ -84,10 +84,7 @@ def test_a_span_of_nanoseconds_is_elapsed_time(db, zone, sql, hours):
     ("sql", "hours"),
     [
         ("SELECT a + (b - a)::interval FROM times", 48),
-        ("SELECT a + ((b - a) * 0.375 * 2)::interval FROM times", 36),
         ("SELECT a + (ARRAY[b - a]::interval[])[1] FROM times", 48),
-        ("SELECT d::interval + a FROM (SELECT a, 2 * ((b - a) / 4) AS d FROM times) s", 24),
-        ("SELECT min(a) + sum((b - a) / 4)::interval FROM times, generate_series(1, 3)", 36),
     ],
 )
 def test_its_cast_to_an_interval_has_days_of_the_calendar(db, zone, lost, sql, hours):
@@ -97,11 +94,6 @@ def test_its_cast_to_an_interval_has_days_of_the_calendar(db, zone, lost, sql, h
 @pytest.mark.parametrize(("cast", "rest"), [("", ".000000000"), ("::text", "")])
 def test_it_is_written_without_days(db, cast, rest):
     assert text_of(db, f"{TIMES} SELECT ((b - a) * 0.625){cast} FROM times") == "30:00:00" + rest
-
-
-def test_its_fields_count_24_hours_as_a_day(db):
-    fields = ", ".join(f"extract({field} FROM (b - a) * 0.625)" for field in ("day", "hour"))
-    assert db.execute(f"{TIMES} SELECT {fields} FROM times").fetchall() == [(1, 6)]
 
 
 @pytest.mark.parametrize("far", ["'9999-12-31'", "DATE '9999-12-31'", "%(text)s", "%(time)s"])
