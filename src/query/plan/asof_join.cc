@@ -6,6 +6,7 @@
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_cteref.hpp"
 #include "duckdb/planner/operator/logical_materialized_cte.hpp"
+#include "query/plan/asof_limit.h"
 #include "query/plan/join_conditions.h"
 #include "query/scan/asof_keys.h"
 #include "query/types/bound_values.h"
@@ -41,7 +42,7 @@ bool IsPlainKey(const duck::LogicalType& type) {
 
 // Returns whether the left side is now watched.
 bool WatchLeftSide(duck::ClientContext& context, duck::LogicalComparisonJoin& join,
-                   const Lineage& right) {
+                   const Lineage& right, const duck::Expression* limit) {
   std::vector<KeyComparison> keys;
   KeyComparison time;
   duck::vector<ExpressionPtr> left_values;
@@ -64,6 +65,8 @@ bool WatchLeftSide(duck::ClientContext& context, duck::LogicalComparisonJoin& jo
     }
   }
   if (!time.scanned) return false;
+  // Its condition comes first, and so ends the search for each key's start.
+  if (limit != nullptr) PruneByAsofLimit(join.children[0], *left_time, *limit, time, right.plan());
   left_values.push_back(std::move(left_time));
   auto watcher = std::make_shared<AsofKeys>(std::move(keys), std::move(time), finds_starts);
   Watch(join.children[0], std::move(left_values), watcher);
@@ -75,7 +78,7 @@ bool WatchLeftSide(duck::ClientContext& context, duck::LogicalComparisonJoin& jo
 }  // namespace
 
 void RunLeftSideFirst(duck::Binder& binder, duck::unique_ptr<LogicalOperator>& place,
-                      std::span<const Lineage> right_scans) {
+                      std::span<const Lineage> right_scans, const duck::Expression* limit) {
   auto& join = place->Cast<duck::LogicalComparisonJoin>();
   // Other kinds also give the right rows that have no match.
   if (join.join_type != JoinType::INNER && join.join_type != JoinType::LEFT &&
@@ -83,7 +86,8 @@ void RunLeftSideFirst(duck::Binder& binder, duck::unique_ptr<LogicalOperator>& p
     return;
   }
   bool watched = false;
-  for (const Lineage& right : right_scans) watched |= WatchLeftSide(binder.context, join, right);
+  for (const Lineage& right : right_scans)
+    watched |= WatchLeftSide(binder.context, join, right, limit);
   if (watched) PutLeftSideInCte(binder, place);
 }
 

@@ -9,6 +9,7 @@
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/expression_iterator.hpp"
 #include "duckdb/planner/operator/logical_filter.hpp"
+#include "query/plan/asof_limit.h"
 #include "query/plan/column_origins.h"
 #include "query/plan/join_conditions.h"
 #include "query/plan/projections.h"
@@ -266,6 +267,7 @@ void Rewrite(duck::Binder& binder, Plan& root, Plan& place) {
         "LATERAL (... ORDER BY time DESC LIMIT 1) to find the nearest row that passes",
         condition->ToString());
   }
+  HideAsofLimit(binder.context, join, conditions);
   conditions.push_back(IsNotNull(time.right->Copy()));
   ExpressionPtr matched = AllOf(std::move(conditions));
   switch (join.join_type) {

@@ -9,6 +9,7 @@
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
 #include "query/plan/aggregate_order.h"
+#include "query/plan/asof_limit.h"
 #include "query/plan/asof_ties.h"
 #include "query/plan/asof_tolerance.h"
 #include "query/plan/bars.h"
@@ -179,6 +180,7 @@ void PlanFills(duck::OptimizerExtensionInput& input,
 }  // namespace
 
 void RegisterFillPlanner(duck::DatabaseInstance& database) {
+  RegisterAsofLimit(database);
   // It wraps grouping keys in functions through which a join's keys could no longer prune.
   duck::DBConfig::GetConfig(database).options.disabled_optimizers.insert(
       duck::OptimizerType::COMPRESSED_MATERIALIZATION);

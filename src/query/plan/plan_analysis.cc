@@ -6,6 +6,7 @@
 #include "duckdb/planner/expression/bound_window_expression.hpp"
 #include "duckdb/planner/operator/list.hpp"
 #include "query/plan/asof_join.h"
+#include "query/plan/asof_limit.h"
 #include "query/plan/asof_streaming.h"
 #include "query/plan/goals.h"
 #include "query/plan/indexed_asof.h"
@@ -86,9 +87,11 @@ class Analyzer {
     repeating_ -= repeats;
     if (inputs.empty()) return {};
     if (op.type == Type::LOGICAL_UNION) return Union(op.Cast<duck::LogicalSetOperation>(), inputs);
-    if (op.type == Type::LOGICAL_ASOF_JOIN && repeating_ == 0 &&
-        !PlanToStream(context_, op.Cast<duck::LogicalComparisonJoin>(), inputs[0], inputs[1])) {
-      RunLeftSideFirst(binder_, place, inputs[1]);
+    if (op.type == Type::LOGICAL_ASOF_JOIN) {
+      auto& join = op.Cast<duck::LogicalComparisonJoin>();
+      const ExpressionPtr limit = TakeAsofLimit(join);
+      if (repeating_ == 0 && !PlanToStream(context_, join, inputs[0], inputs[1]))
+        RunLeftSideFirst(binder_, place, inputs[1], limit.get());
     }
     if (repeating_ == 0 && RunWindowsFirst(binder_, place, inputs.back())) return {};
     if (op.type == Type::LOGICAL_TOP_N) HideLastKeyFromScans(op.Cast<duck::LogicalTopN>());

@@ -142,6 +142,11 @@ class Rewriter {
 
 }  // namespace
 
+void TurnGapsIntoBounds(duck::ClientContext& context, duck::LogicalOperator& join,
+                        Expressions& conditions) {
+  Rewriter(context, join).Rewrite(conditions);
+}
+
 void TurnGapsIntoBounds(duck::ClientContext& context,
                         duck::unique_ptr<duck::LogicalOperator>& plan) {
   for (auto& child : plan->children) TurnGapsIntoBounds(context, child);

@@ -1,6 +1,7 @@
 """ASOF joins with a tolerance, against a search of every pair of rows."""
 
 import random
+import zlib
 
 import pyarrow as pa
 import pytest
@@ -140,3 +141,41 @@ SINCE = "SELECT ts, ts - 30 AS since FROM (SELECT 35 AS ts)"
 def test_a_span_has_one_direction_wherever_its_start_is_computed(host, orders, time):
     sql = f"SELECT q.ts FROM {orders} o ASOF JOIN range(10, 60, 10) q(ts) ON q.ts BETWEEN o.since AND o.ts"
     assert rows_of(ask(host, sql)) == [[time]]
+
+
+@pytest.mark.parametrize(
+    ("condition", "step"),
+    [
+        ("t.ts >= q.ts AND t.ts - q.ts < INTERVAL 1 MINUTE", -1),
+        ("t.ts > q.ts AND q.ts >= t.ts - INTERVAL 1 MINUTE", -1),
+        ("q.ts BETWEEN t.ts - t.id * INTERVAL 1 MINUTE AND t.ts", -1),
+        ("t.ts >= q.ts AND t.id > 0 AND abs(q.ts - t.ts) <= INTERVAL 1 MINUTE", -1),
+        ("q.ts BETWEEN t.ts AND t.ts + INTERVAL 1 MINUTE", 1),
+        ("t.ts < q.ts AND q.ts - t.ts < INTERVAL 1 MINUTE", 1),
+    ],
+)
+def test_a_key_without_rows_is_searched_for_only_within_the_tolerance(
+    shared_cluster, tmp_path, condition, step
+):
+    table = f"history_{zlib.crc32(condition.encode())}"
+    times = [START + number * SECOND for number in range(20_000)]
+    # Each row group has both ends of the alphabet, so that no bounds rule a symbol out.
+    columns = {"id": range(20_000), "sym": ["A", "Z"] * 10_000}
+    rows = pa.table(columns | {"ts": pa.array(times, pa.timestamp("ns", "UTC"))})
+    publish_rows(shared_cluster, tmp_path, table, rows, row_group_size=200)
+    left = f"""(SELECT 1 AS id, sym, ts FROM (VALUES ('A'), ('NEW')) s(sym),
+        (SELECT ts FROM {table} WHERE id = 10001))"""
+    reply = shared_cluster.host.query(
+        f"SELECT t.sym, q.id FROM {left} t ASOF LEFT JOIN {table} q"
+        f" ON t.sym = q.sym AND {condition} ORDER BY 1"
+    )
+    assert reply["rows"] == [["A", 10_001 + step], ["NEW", None]]
+    assert reply["stats"]["chunks_fetched"] <= 2 * 3
+
+
+def test_a_tolerance_may_reach_past_the_first_time_of_its_type(host):
+    left = "(SELECT 'A' AS sym, unnest(['1677-09-23', '2027-01-06']::TIMESTAMPTZ_NS[]) AS ts)"
+    on = "t.sym = q.sym AND t.ts >= q.ts AND t.ts - q.ts < INTERVAL 10 DAY"
+    last = max(number for number, symbol, time in QUOTES if symbol == "A" and time)
+    sql = f"SELECT q.id FROM {left} t ASOF LEFT JOIN quotes q ON {on} ORDER BY t.ts"
+    assert rows_of(ask(host, sql)) == [[None], [last]]
