@@ -23,20 +23,28 @@ The commits since the last sync are replayed on the table's places, so one sync 
 would. That costs a second read of those commits whenever a sync brings several files. Partitions are the source's own, since
 Iceberg's may be hidden: `day(ts)` is no column of the table.
 
-A renamed file keeps its place because equal bytes prove that it has the same rows. A rename counts only if the old name is
-gone or is `--growing`.
+A renamed file keeps its place because equal bytes prove that it has the same rows. The hard case is a rename whose old name is
+used again. `sync/renames.h` has the rule, which is the third that we tried:
 
-At first, equal bytes alone counted, so that a recorder could close `current.parquet` by renaming without a flag. That was a
-wrong guess. A backfill turned days 4, 5, 6 in `part-0` to `part-2` into days 1 to 6 in `part-0` to `part-5`. Each old day
-looked renamed, and the order became 4, 1, 5, 2, 6, 3, where release 0.5.0 gave 1 to 6. Both jobs leave the same folder, so only
-the user can tell them apart. The recorder was not safe without the flag anyway: one rotation that no sync saw gave 1, 2, 3, 5, 4.
+| Rule | Result |
+|---|---|
+| Equal bytes always count, and all other new bytes go by their names | A backfill turned days 4, 5, 6 in `part-0` to `part-2` into days 1 to 6 in `part-0` to `part-5`. The order became 4, 1, 5, 2, 6, 3. |
+| Equal bytes count only if the old name is gone or is `--growing` | `p1 p2 p3` renumbered as `p0 p1 p2` gave 2, 3, 1, and logrotate's files gave 2, 1, 3 even with the flag. |
+| **Equal bytes count, and new files of the same series stand among the renamed ones by name** | Chosen |
+
+A backfill and a rotation leave the same folder, apart from the spelling of the names. If the names differ only in their numbers,
+the result is the order of the names, which a first sync would give too. `--growing` turns that round. If they differ otherwise, as
+`current` and `h1` do, the sync is refused until it has the flag. Refusing numbered names too would stop every backfill, and
+would need a second flag as its way on.
 
 ## What it costs
 
 - A folder's file that is written again under a new name, with other bytes, goes last. Before, it took the old place if its times
   overlapped.
 - A recorder that starts `current.parquet` again needs `--growing`. Without it that file stays where it first was, as any
-  changed file does. If it closes the file by renaming, the sync prints a note that names the flag.
-- A job that numbers its files downwards, from `part-1` and `part-2` to `part-0` and `part-1`, gets `part-0` last, with the same note.
+  changed file does. If it closes the file by renaming, and a sync has seen its last bytes, the next sync is refused and names the flag.
+- A Delta `MERGE` into a table without partitions may write a late correction and new rows into one file. Release 0.5.0 read the
+  bounds and put that file last, so the newest row was last and the corrected day came after later days. Now the day keeps its place
+  and the new rows come early. No place is right for such a file, and the log does not say which rows are new.
 - A commit that removes an old day and adds a new one, in a table without partitions, puts the new day first. Nothing in the log
   tells it from a correction of the old day. Two commits, or partitions by day, put it last.

@@ -5,9 +5,9 @@
 #include <ranges>
 #include <utility>
 
-#include "base/text.h"
 #include "format/tree/page_search.h"
 #include "publish/rows/parts.h"
+#include "sync/renames.h"
 
 namespace lacuna::sync {
 namespace {
@@ -87,17 +87,13 @@ class Placing {
         if (partition != partitions.end()) placed.partition = partition->second;
       }
     }
-    for (const auto& [name, id] : difference_.All()) {
-      const auto left = leaving_.find(name);
-      if (hints_.is_lake || left == leaving_.end() || difference_.IdOfEqual(name) != nullptr)
-        continue;
-      if (!gone.contains(name) && !hints_.growing.contains(name)) {
-        overwritten_.try_emplace(id, name);
-        continue;
-      }
-      Place& first = by_bytes_.try_emplace(id, left->second.place).first->second;
-      first = std::min(first, left->second.place);
-    }
+    if (hints_.is_lake) return {};
+    std::vector<ArrivingFile> arriving;
+    arriving.reserve(change_.files.size());
+    for (const publish::StagedFile& file : change_.files)
+      arriving.push_back({file.entry.name, file.published_id(), file.entry.live_rows() > 0});
+    LACUNA_ASSIGN(renames_, FindRenames(difference_.All(), gone, arriving, hints_.growing));
+    for (const std::string& name : renames_.rotated) rotated_[name] = Place().Within(turns_++);
     return {};
   }
 
@@ -174,37 +170,22 @@ class Placing {
     const std::string& name = file.entry.name;
     if (hints_.growing.contains(name) && difference_.IdOfEqual(name) == nullptr)
       return Place{Place::Region::kGrowing}.Within(turns_++);
-    // If a file was renamed and its name is used again, the older rows come first.
+    if (const auto rotated = rotated_.find(name); rotated != rotated_.end()) return rotated->second;
+    if (const auto old = renames_.places.find(name); old != renames_.places.end())
+      return leaving_.at(old->second).place.Within(turns_++);
     if (const auto own = leaving_.find(KeyOf(name)); own != leaving_.end())
       return own->second.place.Within(turns_++);
-    if (const auto renamed = by_bytes_.find(file.published_id()); renamed != by_bytes_.end())
-      return renamed->second;
     if (const auto replayed = made.find(KeyOf(name)); replayed != made.end())
       return replayed->second.place;
-    NoteIfItMayBeClosed(file);
     return Place().Within(turns_++);
-  }
-
-  // A job that numbers its files again and a recorder that closes a file by renaming leave the same
-  // folder behind. Only the recorder needs --growing. One note is enough for a sync.
-  void NoteIfItMayBeClosed(const publish::StagedFile& file) {
-    const auto old = overwritten_.find(file.published_id());
-    if (old == overwritten_.end()) return;
-    hints_.note(std::format(
-        "'{0}' has the bytes that '{1}' had, and goes last, as any new file does. If a recorder "
-        "closes '{1}' by renaming and starts it again, its later rows now come too early. In that "
-        "case, roll the table back to the version before this sync, and give every sync "
-        "--growing '{1}'",
-        Printable(file.entry.name), Printable(old->second)));
-    overwritten_.clear();
   }
 
   const Difference& difference_;
   const PlaceHints& hints_;
   publish::Change& change_;
-  Places leaving_;                    // by KeyOf()
-  std::map<Digest, Place> by_bytes_;  // of a folder's files that are gone, or growing and changed
-  std::map<Digest, std::string> overwritten_;  // its other changed files, by their old bytes
+  Places leaving_;  // by KeyOf()
+  Renames renames_;
+  std::map<std::string, Place> rotated_;
   uint64_t turns_ = 0;
 };
 

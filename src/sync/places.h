@@ -1,7 +1,7 @@
 // Where the files that a sync copies go in the table's order. No value or bound of a file counts:
 //
 // 1. A file that is copied again keeps its place, and so does a folder's file that was renamed.
-//    A rename counts only if the old name is gone, or is one that the user calls growing.
+//    renames.h tells those, and places the new files of a series that was numbered again.
 // 2. The outputs of a Delta or Iceberg commit that removes files stand, in each partition, where
 //    the first of the removed files stood.
 // 3. All other files go last, in the source's order. After them come the changed ones that the user
@@ -10,7 +10,6 @@
 // journal/sync-places.md gives the reasons.
 #pragma once
 
-#include <functional>
 #include <set>
 #include <span>
 #include <string>
@@ -26,7 +25,6 @@ struct PlaceHints {
   bool keeps_places = true;
   std::span<const SourceCommit> commits;  // since the last sync, if the source still has them
   std::set<std::string> growing;          // names of a folder's files
-  std::function<void(const std::string&)> note;  // tells the user
 };
 
 // Call after Difference::Complete. Puts the change's files, which come in the source's order, into

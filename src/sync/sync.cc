@@ -413,8 +413,7 @@ class Attempt {
     }
     PlaceHints hints{.is_lake = target_.lineage.has_value(),
                      .keeps_places = keeps_places,
-                     .growing = options_.growing,
-                     .note = workspace_.note};
+                     .growing = options_.growing};
     if (commits) hints.commits = *commits;
     return PlaceFiles(table_, root_.tree, difference_, hints, change);
   }

@@ -211,20 +211,90 @@ def test_a_file_that_is_closed_by_renaming_goes_before_the_next_of_its_name(lake
     assert in_order(lake, *flags) == [0, 1, 2]
 
 
-@on_disk
-def test_a_recorder_that_renames_is_told_of_growing(lake):
-    def sync(*flags):
-        return lake.cluster.run("sync", lake.name, lake.url, *flags)
+def become(lake, before, after):
+    """Turns the folder from one dictionary of names and values into another."""
+    for name in before.keys() - after.keys():
+        lake.delete(f"{name}.parquet")
+    for name, x in after.items():
+        if before.get(name) != x:
+            lake.put(f"{name}.parquet", parquet(x=[x]))
 
-    lake.put("current.parquet", parquet(x=[0]))
-    before = sync().stdout.strip()
-    Path(lake.url, "current.parquet").rename(f"{lake.url}/h1.parquet")
-    lake.put("current.parquet", parquet(x=[1]))
-    assert "--growing 'current.parquet'" in sync().stderr
-    assert in_order(lake) == [1, 0]
-    lake.cluster.run("rollback", lake.name, before)
-    assert "--growing" not in sync("--growing", "current.parquet").stderr
-    assert in_order(lake) == [0, 1]
+
+def order_after(lake, states, *flags, is_merged=False):
+    for before, after in zip([{}, *states], states, strict=False):
+        if before and is_merged:
+            lake.cluster.run("compact", lake.name)
+        become(lake, before, after)
+        lake.sync(*flags)
+    return lake.rows()["x"].to_pylist()
+
+
+def parts(first, *values, prefix="p"):
+    return {f"{prefix}{number}": x for number, x in enumerate(values, first)}
+
+
+RENUMBERED = {
+    "down": [parts(1, 1, 2, 3), parts(0, 1, 2, 3)],
+    "down by two": [parts(9, 1, 2, 3), parts(7, 1, 2, 3)],
+    "down and longer": [parts(1, 1, 2, 3), parts(0, 1, 2, 3, 4, 5)],
+    "down with equal files": [parts(1, 1, 1, 3), parts(0, 1, 1, 3)],
+    "down and corrected": [parts(1, 1, 2, 3) | {"z": 9}, parts(0, 1, 2, 4) | {"z": 9}],
+    "down with an earlier file": [parts(2, 2, 3), parts(0, 1, 2, 3)],
+    "up before another file": [parts(0, 1, 2, 3) | {"z": 9}, parts(1, 1, 2, 3) | {"z": 9}],
+    "a backfill before another file": [parts(0, 3, 4) | {"z": 9}, parts(0, 1, 2, 3, 4) | {"z": 9}],
+    "a window": [parts(0, 1, 2, 3), parts(0, 2, 3, 4), parts(0, 4, 5, 6)],
+    "letters": [{"b": 1, "c": 2, "d": 3}, {"a": 1, "b": 2, "c": 3}],
+    "folders": [{"1/p": 1, "2/p": 2}, {"0/p": 1, "1/p": 2}],
+    "a correction is moved over its file": [{"a": 0, "b": 2}, {"a": 0, "b": 2, "a-fix": 1}]
+    + [{"a": 1, "b": 2}],
+}
+
+
+@on_disk
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("case", RENUMBERED)
+def test_files_that_are_numbered_again_keep_their_order(lake, case, is_merged):
+    states = RENUMBERED[case]
+    assert order_after(lake, states, is_merged=is_merged) == sorted(states[-1].values())
+
+
+@on_disk
+def test_bytes_that_pass_an_unchanged_file_are_not_numbered_again(lake):
+    assert order_after(lake, [parts(1, 0, 2), parts(1, 1, 2, 0)]) == [1, 2, 0]
+
+
+@both
+@pytest.mark.parametrize("is_merged", [False, True])
+@pytest.mark.parametrize("current", ["log", "log.0"])
+@pytest.mark.parametrize("synced", [[1, 2, 3, 4], [1, 4], [1, 2, 5, 8]])
+def test_files_that_rotate_stay_in_the_order_of_their_writing(lake, synced, current, is_merged):
+    def after(newest):  # The recorder keeps five files.
+        ages = range(min(newest, 5))
+        return {f"log.{age}" if age else current: newest - age for age in ages}
+
+    states = [after(newest) for newest in synced]
+    found = order_after(lake, states, f"--growing={current}.parquet", is_merged=is_merged)
+    assert found == sorted(states[-1].values())
+
+
+@on_disk
+@pytest.mark.parametrize("closed", ["h1", "current1", "current.1"])
+def test_a_recorder_that_renames_is_refused_without_growing(lake, closed):
+    order_after(lake, [{"current": 0}])
+    become(lake, {}, {closed: 0, "current": 1})
+    assert "--growing 'current.parquet'" in lake.refusal()
+    assert in_order(lake, "--growing", "current.parquet") == [0, 1]
+
+
+@on_disk
+def test_a_correction_beside_its_backup_goes_in_as_the_refusal_says(lake):
+    order_after(lake, [{"a": 1, "b": 2}])
+    become(lake, {}, {"a": 11, "a-old": 1})
+    assert "move 'a-old.parquet' out of the folder for one sync" in lake.refusal()
+    lake.delete("a-old.parquet")
+    assert in_order(lake) == [11, 2]
+    become(lake, {}, {"a-old": 1})
+    assert in_order(lake) == [11, 2, 1]
 
 
 @both

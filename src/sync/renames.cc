@@ -1,0 +1,157 @@
+#include "sync/renames.h"
+
+#include <algorithm>
+#include <deque>
+#include <ranges>
+
+#include "base/name_order.h"
+#include "base/text.h"
+
+namespace lacuna::sync {
+namespace {
+
+// What the names of one series have in common: "part-#.parquet" for "part-12.parquet".
+std::string SeriesOf(std::string_view name) {
+  std::string series;
+  for (const char letter : name) {
+    const bool is_digit = letter >= '0' && letter <= '9';
+    if (!is_digit || !series.ends_with('#')) series += is_digit ? '#' : letter;
+  }
+  return series;
+}
+
+std::string_view FolderOf(std::string_view name) { return name.substr(0, name.rfind('/') + 1); }
+
+class Finder {
+ public:
+  Finder(const std::map<std::string, Digest>& held, const std::map<std::string, Digest>& gone,
+         std::span<const ArrivingFile> arriving, const std::set<std::string>& growing)
+      : held_(held), gone_(gone), growing_(growing) {
+    for (const ArrivingFile& file : arriving) {
+      const auto own = held.find(file.name);
+      if (own != held.end() && own->second == file.id) continue;
+      if (own != held.end()) changed_.insert(file.name);
+      if (!growing.contains(file.name)) arriving_.push_back(&file);
+      arriving_ids_.insert(file.id);
+    }
+  }
+
+  Result<Renames> Find() {
+    const auto arrives = [&](const std::string& name) {
+      return arriving_ids_.contains(held_.at(name));
+    };
+    if (std::ranges::none_of(changed_, arrives) &&
+        std::ranges::none_of(std::views::keys(gone_), arrives))
+      return Renames();
+    SortNames();
+    for (const ArrivingFile* file : arriving_) Match(*file);
+    LACUNA_TRY(CheckNamesUsedAgain());
+    PlaceAmongRenumbered();
+    return std::move(renames_);
+  }
+
+ private:
+  void SortNames() {
+    const auto keys = std::views::keys(held_);
+    std::vector<std::string> names(keys.begin(), keys.end());
+    for (const ArrivingFile* file : arriving_) {
+      if (!held_.contains(file->name)) names.push_back(file->name);
+    }
+    SortByName(names);
+    for (const std::string& name : names) {
+      const size_t rank = ranks_.size();
+      ranks_[name] = rank;
+      if (gone_.contains(name) || changed_.contains(name)) {
+        left_[held_.at(name)].push_back(name);
+      } else if (held_.contains(name)) {
+        staying_[rank] = held_.at(name);
+      }
+    }
+  }
+
+  // Whether a file that is unchanged, and has other bytes, sorts between the two names.
+  bool PassesAFile(const ArrivingFile& file, const std::string& other) const {
+    const auto [low, high] = std::minmax(ranks_.at(file.name), ranks_.at(other));
+    return std::any_of(staying_.lower_bound(low), staying_.lower_bound(high),
+                       [&](const auto& stays) { return stays.second != file.id; });
+  }
+
+  void Match(const ArrivingFile& file) {
+    std::deque<std::string>& equal = left_[file.id];
+    if (equal.empty() || !file.has_rows) return;
+    const std::string old = equal.front();
+    const bool had_name = changed_.contains(file.name);
+    if (growing_.contains(old)) {
+      renumbered_[SeriesOf(file.name)][ranks_.at(file.name)] = file.name;
+    } else if (SeriesOf(old) != SeriesOf(file.name)) {
+      // As after `mv a.fixed a`, which corrects `a`.
+      if (had_name && !arriving_ids_.contains(held_.at(file.name))) return;
+    } else if (had_name || changed_.contains(old)) {
+      // Numbering keeps files in order, so these bytes are equal by chance.
+      if (PassesAFile(file, old)) return;
+      renumbered_[SeriesOf(file.name)][ranks_.at(file.name)] = file.name;
+    }
+    renames_.places[file.name] = old;
+    equal.pop_front();
+  }
+
+  Status CheckNamesUsedAgain() const {
+    for (const auto& [name, old] : renames_.places) {
+      if (!changed_.contains(old) || growing_.contains(old) || renames_.places.contains(old) ||
+          SeriesOf(old) == SeriesOf(name))
+        continue;
+      return Fail(Code::kInvalid, Reason::kPlaceInDoubt,
+                  "'{0}' has the bytes that '{1}' had, so the new '{1}' may be a correction or may "
+                  "have later rows. If a recorder closes '{1}' by renaming and starts it again, "
+                  "give every sync --growing '{1}'. If '{1}' was corrected, move '{0}' out of the "
+                  "folder for one sync",
+                  Printable(name), Printable(old));
+    }
+    return {};
+  }
+
+  void PlaceAmongRenumbered() {
+    for (const ArrivingFile* file : std::views::reverse(arriving_)) {
+      const auto series = renumbered_.find(SeriesOf(file->name));
+      if (series == renumbered_.end() || renames_.places.contains(file->name)) continue;
+      const auto next = series->second.upper_bound(ranks_.at(file->name));
+      const auto rotates = [&](const std::string& name) {
+        return FolderOf(name) == FolderOf(file->name);
+      };
+      if (next != series->second.end() && !PassesAFile(*file, next->second)) {
+        if (std::ranges::any_of(growing_, rotates)) {
+          renames_.rotated.push_back(file->name);
+        } else {
+          renames_.places[file->name] = renames_.places.at(next->second);
+        }
+      } else if (next != series->second.begin() && changed_.contains(file->name) &&
+                 !PassesAFile(*file, std::prev(next)->second)) {
+        renames_.places[file->name] = renames_.places.at(std::prev(next)->second);
+      }
+    }
+  }
+
+  const std::map<std::string, Digest>& held_;
+  const std::map<std::string, Digest>& gone_;
+  const std::set<std::string>& growing_;
+  std::vector<const ArrivingFile*> arriving_;  // with other bytes than their names had, not growing
+  std::set<Digest> arriving_ids_;
+  std::set<std::string> changed_;                   // names that stay in use, with other bytes
+  std::map<std::string, size_t> ranks_;             // of all names, in the folder's order
+  std::map<size_t, Digest> staying_;                // by rank
+  std::map<Digest, std::deque<std::string>> left_;  // names that have lost those bytes, by rank
+  // The new names of the files that were numbered again or rotated, by series and rank.
+  std::map<std::string, std::map<size_t, std::string>> renumbered_;
+  Renames renames_;
+};
+
+}  // namespace
+
+Result<Renames> FindRenames(const std::map<std::string, Digest>& held,
+                            const std::map<std::string, Digest>& gone,
+                            std::span<const ArrivingFile> arriving,
+                            const std::set<std::string>& growing) {
+  return Finder(held, gone, arriving, growing).Find();
+}
+
+}  // namespace lacuna::sync

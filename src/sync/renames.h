@@ -1,0 +1,45 @@
+// Which of a plain folder's files are old files under new names. Only names and ids count.
+//
+// A file that arrives with the bytes that another name had, and has no longer, is that file
+// renamed. If one of the two names stays in use, the folder can mean three things:
+//
+// - A job has numbered its files again, as from p1 p2 to p0 p1. The names differ only in their
+//   numbers. The other new files of that series stand among the renamed ones, by name.
+// - A recorder rotates its files, as from log log1 to log log1 log2. The user calls a file in that
+//   folder growing. New files that sort before a renamed one are later than it.
+// - Anything else is refused if it leaves new bytes under the old name, since those may be a
+//   correction or later rows.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/hash.h"
+#include "base/result.h"
+
+namespace lacuna::sync {
+
+struct ArrivingFile {
+  std::string name;
+  Digest id;
+  bool has_rows = true;  // Files without rows are all equal, so their bytes prove nothing.
+};
+
+struct Renames {
+  // By the name of an arriving file: the table's file whose place it takes or shares.
+  std::map<std::string, std::string> places;
+  // Arriving files that a rotation has made, with the oldest first.
+  std::vector<std::string> rotated;
+};
+
+// `held` has the ids of all the table's files, and `gone` those whose names the folder lacks.
+// `arriving` are in the folder's order. Fails with kPlaceInDoubt.
+Result<Renames> FindRenames(const std::map<std::string, Digest>& held,
+                            const std::map<std::string, Digest>& gone,
+                            std::span<const ArrivingFile> arriving,
+                            const std::set<std::string>& growing);
+
+}  // namespace lacuna::sync
