@@ -22,6 +22,18 @@ Results of SQL keep the query's zone, or `hour(ts)` in the SQL would disagree wi
 If later files declare another zone, the column keeps its first, as a pyarrow dataset does. The instants are the same, and a filter that
 changed its meaning with one odd file would be worse.
 
-## What is left
+## Versions that record no zone
 
-A version that an earlier release wrote has no zones. Its table gets them from the next file that is added.
+Release 0.5.0 and earlier ones recorded none, so their versions went on giving UTC. We first left that as a known issue, and let the
+table's next file decide. That was wrong too: one later file in UTC gave a table of New York times the zone UTC.
+
+The stored footers still have the zone. A store that 0.5.0 wrote has it after a publish, a sort, a merge, a re-sort, a deletion, a
+sync, a writer's commit, a conversion and a rename (`test_kept_zones.py`). So for these versions the host does what the second option
+above says. It finds the first file with values by the pages' bounds, which takes one page a level, and reads that one footer. A commit
+that records a zone for such a table takes the same file, so the zone does not change with it.
+
+| Case | Choice | What was weighed |
+|---|---|---|
+| Who asks | `schema` says `zones_unread`, and Python then asks again with `read_zones` | Reading on every `schema` call would make the shell and the PostgreSQL port fetch footers that they don't need. Always sending the flag would fail on a host of 0.5.0. |
+| Offline, without that footer | Refused, with `connect(time_zone=...)` as the way on | UTC would be the old wrong answer |
+| The zone is lost | Refused likewise | Up to 0.3.0, a merge dropped the entries in which its inputs differed, and a conversion dropped Arrow's and pandas' ([footer-metadata.md](footer-metadata.md)). No file says which release wrote it. So we refuse a file that has neither entry, if Lacuna converted it, or merged it from files of a writer that records zones. That also refuses a few tables that were in UTC, such as a merge of files written with `store_schema=False`. |

@@ -237,8 +237,12 @@ class Queries(ABC):
                 )
 
     def _types_and_zones(self, table: str, at: At) -> tuple[dict[str, str], Zones]:
-        columns = self.schema(table, at=at)["columns"]
+        schema = self.schema(table, at=at)
         uses_one_zone = self._was_given_zone or self.time_zone != "UTC"
+        if schema.get("zones_unread") and not uses_one_zone:
+            request = {"table": table, "at": schema["token"], "read_zones": True}
+            schema = call_json(self.socket, "schema", request)
+        columns = schema["columns"]
         types = {column["name"]: column["type"] for column in columns}
         return types, {} if uses_one_zone else zones_of(columns)
 

@@ -1,6 +1,7 @@
 #include "host/calls/listing_calls.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "base/bytes.h"
@@ -8,6 +9,7 @@
 #include "format/parts.h"
 #include "format/tree/name_prefix.h"
 #include "format/tree/tree.h"
+#include "host/calls/unrecorded_zones.h"
 #include "host/freshness/versions.h"
 #include "host/wire/request_memory.h"
 #include "net/listing.h"
@@ -273,9 +275,20 @@ Status ListLog(const Call& call) {
 
 Status ListSchema(const Call& call) {
   const std::string at = call.request.Text("at");
+  const bool reads_zones = call.request.Flag("read_zones");
   LACUNA_ASSIGN(const std::string table, TableOf(call));
   LACUNA_ASSIGN(const Opened opened, Open(call, table, at));
   Json reply = net::SchemaJson(*opened.root);
+  const auto lacks_zones = std::bind_front(LacksZones, std::cref(*opened.root));
+  if (reads_zones) {
+    format::Root with_zones = *opened.root;
+    FilledPages pages(call, table);
+    if (const Status read = AddZonesOfFiles(call.parts, pages, with_zones, call.stop); !read.ok())
+      return call.parts.heads.inquiries().Diagnose(opened.root->token(), read.error(), call.stop);
+    reply["columns"] = net::SchemaJson(with_zones)["columns"];
+  } else if (std::ranges::any_of(opened.root->columns, lacks_zones)) {
+    reply["zones_unread"] = true;
+  }
   reply.update(opened.label);
   return call.reply.EndWith(reply);
 }

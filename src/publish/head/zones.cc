@@ -6,7 +6,7 @@
 
 #include "format/column_zones.h"
 #include "format/tree/page.h"
-#include "mend/metadata.h"
+#include "mend/declared_zones.h"
 
 namespace lacuna::publish {
 namespace {
@@ -26,17 +26,29 @@ std::vector<const File*> NewFiles(const Draft& draft) {
   return files;
 }
 
-// A footer that Arrow can't read declares none.
-format::ColumnZones DeclaredZones(const format::Footer& footer, const std::string& name) {
-  const mend::ColumnOrigin column{name, name};
-  format::ColumnZones zones;
-  const Result<mend::Zones> declared = mend::ZonesIn(footer.bytes(), {&column, 1});
-  if (!declared.ok()) return zones;
-  for (const auto& [steps, zone] : *declared) {
-    if (zone != "UTC") zones[std::vector(steps.begin() + 1, steps.end())] = zone;
+// The table's pages, and those of a draft that the origins lack.
+class DraftPages final : public format::PageSource {
+ public:
+  DraftPages(Table& table, const Draft& draft) : table_(table), draft_(draft) {}
+
+  Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
+    std::vector<format::PagePtr> pages;
+    for (const Digest& id : ids) {
+      if (const auto own = std::ranges::find(draft_.pages, id, &format::Page::id);
+          own != draft_.pages.end()) {
+        pages.push_back(*own);
+        continue;
+      }
+      LACUNA_ASSIGN(const auto stored, table_.Load({&id, 1}));
+      pages.push_back(stored.front());
+    }
+    return pages;
   }
-  return zones;
-}
+
+ private:
+  Table& table_;
+  const Draft& draft_;
+};
 
 }  // namespace
 
@@ -52,7 +64,14 @@ Result<bool> RecordZones(Table& table, Draft& draft) {
   std::erase_if(properties, [](const auto& property) {
     return property.first.starts_with(format::kZonePropertyPrefix);
   });
-  std::map<const File*, format::FooterPtr> footers;
+  DraftPages pages(table, draft);
+  std::map<Digest, format::FooterPtr> footers;
+  const auto footer_of = [&](const format::FileEntry& file) -> Result<format::FooterPtr> {
+    format::FooterPtr& footer = footers[file.id];
+    if (footer) return footer;
+    LACUNA_ASSIGN(const auto read, table.Footers({&file, 1}));
+    return footer = read.front();
+  };
   for (const format::Column& column : root.columns) {
     if (column.partition || !format::MayHaveZone(column.type)) continue;
     const std::string key = format::ZoneProperty(column);
@@ -62,14 +81,16 @@ Result<bool> RecordZones(Table& table, Draft& draft) {
     }
     const auto with_values = std::ranges::find_if(
         files, [&](const File* file) { return file->entry.BoundsOf(column).may_have_value; });
-    const File* const file = with_values == files.end() ? files.front() : *with_values;
-    format::FooterPtr& footer = footers[file];
-    if (!footer) {
-      LACUNA_ASSIGN(const auto read, table.Footers({&file->entry, 1}));
-      footer = read.front();
+    format::FileEntry file = (with_values == files.end() ? files.front() : *with_values)->entry;
+    // An earlier release recorded no zone, and hosts have been giving that of the first file.
+    LACUNA_ASSIGN(const auto first, mend::FirstFileWithValues(root.tree, column, pages));
+    if (first && first->written_at != root.number) {
+      LACUNA_ASSIGN(const format::FooterPtr older, footer_of(*first));
+      if (!mend::MayHaveLostZones(*older)) file = *first;
     }
-    if (const auto place = format::SupplyingColumn(file->entry, *footer, column))
-      properties[key] = format::EncodeZones(DeclaredZones(*footer, footer->columns()[*place].name));
+    LACUNA_ASSIGN(const format::FooterPtr footer, footer_of(file));
+    if (const auto zones = mend::DeclaredZones(file, *footer, column))
+      properties[key] = format::EncodeZones(*zones);
   }
   if (properties == root.properties) return false;
   root.properties = std::move(properties);
