@@ -19,7 +19,7 @@ Variances, regressions and higher moments use the same counters for exact produc
 column has a variance of exactly 0. `product` adds up logarithms of 64 bits, and `entropy` adds in fixed point.
 
 A moving frame would pay for that subtraction at each row, so it still rounds as it goes. We guessed that the engine's
-tree of states would then vary. It did only because tied rows came in any order, and those are now settled.
+tree of states would then vary, and it did: [frames now round in one way](frames-that-repeat.md).
 
 ## Cost
 
@@ -49,7 +49,6 @@ block. In a query with states of over half a block, the calls with the largest s
 
 ## Left open
 
-A moving frame that spills uses the engine's tree, which rounds otherwise than our kernels. [That stays](limits-of-hosts.md). The PostgreSQL port's
-`sum` and `avg` round at each step, as PostgreSQL's do.
+The PostgreSQL port's `sum` and `avg` round at each step, as PostgreSQL's do.
 
 The tests are in tests/e2e/query/test_exact_aggregates.py, with Python's fractions as the oracle.

@@ -1,4 +1,4 @@
-# Six things that a host does, and why they stay
+# Five things that a host does, and why they stay
 
 The README listed these among wrong answers and old versions. An entry may leave that list unfixed for one of three reasons:
 
@@ -7,6 +7,7 @@ The README listed these among wrong answers and old versions. An entry may leave
 3. It is a plain rule that changes no row or value.
 
 A model wrote the arguments below, and ran PostgreSQL 18.6 and DuckDB 1.4.3 for the figures. Each case has a test of what the manual states.
+A sixth, the last digits of a moving frame that spills, met none of the reasons and [was fixed](frames-that-repeat.md).
 
 ## The last digits of over 370 correlations (reason 1)
 
@@ -20,26 +21,6 @@ A program could avoid it, and [our attempt](bugs/sql/many-correlations-change-a-
 does is to let the correlations change their neighbours, and that is fixed.
 
 Test: `test_over_370_correlations_differ_only_in_their_last_digits`.
-
-## The last digits of a moving frame that spills (reason 1)
-
-A moving frame of floats rounds at each step. In memory our kernels add it up, and in a spill the engine's tree does, which groups
-the same terms otherwise. We ran one query with much and with little memory, and counted the rows whose sums differed:
-
-| Frame | PostgreSQL | DuckDB |
-|---|---|---|
-| `RANGE`, with rows that tie | 160,050 of 200,000 | 1,658,370 of 2,000,000 |
-| `ROWS`, with no ties | 0 | 0 |
-
-So both round a frame as they go, and both change its last digits with the memory that they have. We had guessed that they would
-in every frame, and that was wrong: theirs change because tied rows come in another order. Ours never reorder ties, but can
-change without them. The error is of the same size and has the same cause, which is that floats are added in another grouping.
-
-A program could avoid it with exact states, at the price of a subtraction in 448 bits for each row of a moving variance. We did not
-build or time that. One answer never mixes the two ways: if its first rows have been sent, a spill that would change them fails the
-query. Sums of decimals and integers are the same either way.
-
-Test: `test_a_spilled_frame_differs_only_in_the_last_digits_of_floats`.
 
 ## Cut CSV in a pipe (reason 2)
 

@@ -39,6 +39,7 @@ class Partitions::Worker {
         } else {
           RunMerged(partition, tangled);
         }
+        for (const Run& run : tangled) partition.rows_done += run.end - run.begin;
       }
     } catch (...) {
       partition.failure = std::current_exception();
@@ -46,8 +47,8 @@ class Partitions::Worker {
     }
   }
 
-  void RunCall(size_t call, WindowKernel::State& state, const Run& run) {
-    shape_.calls[call].kernel->Run(state, StretchOf(call, run));
+  void RunCall(size_t call, WindowKernel::State& state, const Run& run, int64_t place) {
+    shape_.calls[call].kernel->Run(state, StretchOf(call, run, place));
     OwnText(call, run);
   }
 
@@ -94,7 +95,8 @@ class Partitions::Worker {
     return count;
   }
 
-  Stretch StretchOf(size_t call, const Block& block, size_t begin, size_t end, FlatValues results) {
+  Stretch StretchOf(size_t call, const Block& block, size_t begin, size_t end, FlatValues results,
+                    int64_t place) {
     const WindowShape::Call& own = shape_.calls[call];
     arguments_.clear();
     for (const size_t value : own.arguments) arguments_.push_back(block.values[value].From(begin));
@@ -104,12 +106,12 @@ class Partitions::Worker {
       is_peer = peers_.From().As<bool>();
       block.keys.MarkPeers(begin, own.peer_keys, {is_peer, end - begin});
     }
-    return {end - begin, arguments_, is_peer, results, &text_};
+    return {end - begin, arguments_, is_peer, results, &text_, place};
   }
 
-  Stretch StretchOf(size_t call, const Run& run) {
+  Stretch StretchOf(size_t call, const Run& run, int64_t place) {
     return StretchOf(call, run.rows->grouped.block, run.begin, run.end,
-                     run.rows->results[call].From(run.begin));
+                     run.rows->results[call].From(run.begin), place);
   }
 
   static void OwnText(size_t call, const Run& run) {
@@ -121,26 +123,28 @@ class Partitions::Worker {
 
   void RunInPlace(Partition& partition, const Run& run) LACUNA_REQUIRES(partition.mutex) {
     for (size_t call = 0; call < shape_.calls.size(); ++call) {
-      if (!Postpone(call, partition.states[call], run)) RunCall(call, *partition.states[call], run);
+      if (!Postpone(call, partition.states[call], run, partition.rows_done))
+        RunCall(call, *partition.states[call], run, partition.rows_done);
     }
   }
 
   // If only the run's last rows matter to later ones, it makes `state` anew from those, and leaves
   // the run to the thread that wants its results.
-  bool Postpone(size_t call, std::unique_ptr<WindowKernel::State>& state, const Run& run) {
+  bool Postpone(size_t call, std::unique_ptr<WindowKernel::State>& state, const Run& run,
+                int64_t place) {
     const size_t rows = run.end - run.begin;
     if (rows < kPostponedRowsMin || shape_.looks_ahead) return false;
     const WindowKernel& kernel = *shape_.calls[call].kernel;
     const size_t needed =
-        std::min(kernel.FirstRowStillNeeded(StretchOf(call, run)).value_or(0), rows - 1);
+        std::min(kernel.FirstRowStillNeeded(StretchOf(call, run, place)).value_or(0), rows - 1);
     if (needed < rows - (rows / 8)) return false;
     Column unread(allocator_, shape_.calls[call].type);
     unread.Prepare(rows - needed);
     auto old = std::exchange(state, kernel.NewState());
     kernel.Run(*state, StretchOf(call, run.rows->grouped.block, run.begin + needed, run.end,
-                                 unread.From()));
+                                 unread.From(), place + static_cast<int64_t>(needed)));
     const MutexLock lock(run.rows->mutex_);
-    run.rows->postponed_.push_back({call, std::move(old), run.begin, run.end});
+    run.rows->postponed_.push_back({call, std::move(old), run.begin, run.end, place});
     return true;
   }
 
@@ -165,8 +169,9 @@ class Partitions::Worker {
     for (size_t call = 0; call < shape_.calls.size(); ++call) {
       Column results(allocator_, shape_.calls[call].type);
       results.Prepare(count);
-      shape_.calls[call].kernel->Run(*partition.states[call],
-                                     StretchOf(call, merged, 0, count, results.From()));
+      shape_.calls[call].kernel->Run(
+          *partition.states[call],
+          StretchOf(call, merged, 0, count, results.From(), partition.rows_done));
       for (size_t done = 0; const Run& run : runs) {
         results.Gather(places.rows().subspan(done, run.end - run.begin),
                        run.rows->results[call].From(run.begin));
@@ -224,7 +229,7 @@ void Partitions::Compute(Rows& rows, bool whole) {
   const std::vector<Postponed> postponed = std::move(rows.postponed_);
   lock.unlock();
   for (const Postponed& one : postponed)
-    worker.RunCall(one.call, *one.state, {&rows, one.begin, one.end});
+    worker.RunCall(one.call, *one.state, {&rows, one.begin, one.end}, one.place);
 }
 
 }  // namespace lacuna::query

@@ -44,6 +44,7 @@ class Partitions {
     std::unique_ptr<WindowKernel::State> state;
     uint32_t begin = 0;
     uint32_t end = 0;
+    int64_t place = 0;  // of the first in its partition
   };
 
  public:
@@ -88,6 +89,7 @@ class Partitions {
     std::vector<Run> waiting;  // under the shard's mutex
     Mutex mutex;               // Taken first.
     std::vector<std::unique_ptr<WindowKernel::State>> states LACUNA_GUARDED_BY(mutex);
+    int64_t rows_done LACUNA_GUARDED_BY(mutex) = 0;
     std::exception_ptr failure LACUNA_GUARDED_BY(mutex);
   };
   struct Shard {

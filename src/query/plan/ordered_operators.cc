@@ -13,6 +13,7 @@
 #include "query/order/merged_sort.h"
 #include "query/order/merged_window.h"
 #include "query/order/parts.h"
+#include "query/plan/engine_frames.h"
 #include "query/plan/hashed_lists.h"
 #include "query/plan/indexed_asof.h"
 #include "query/plan/leading_rows.h"
@@ -151,7 +152,7 @@ void PlanWindow(duck::ClientContext& context, Plan& place) {
   if (breaker) place->expressions.push_back(std::move(breaker));
   if (!can_merge || IsOfGroups(*place) || ShowsItsSort(*place) ||
       HasTakenStep(context, MemoryStep::kUseEnginesSorts))
-    return;
+    return RepeatRoundingOfFrames(context, *place);
   if (ComesInOrder(*place->children[0])) ListPartsOfSeries(context, *place);
   auto merged = duck::make_uniq<MergedWindow>();
   const auto& order = place->expressions[0]->Cast<duck::BoundWindowExpression>().orders;

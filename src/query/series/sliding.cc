@@ -7,9 +7,11 @@
 #include <string_view>
 
 #include "core_functions/aggregate/quantile_helpers.hpp"
+#include "query/series/fold_slider.h"
 #include "query/series/folds.h"
 #include "query/series/frame.h"
 #include "query/series/functions.h"
+#include "query/series/paged_frames.h"
 #include "query/series/sorted_values.h"
 #include "query/series/widths.h"
 
@@ -22,61 +24,6 @@ using duck::PhysicalType;
 using Made = std::unique_ptr<WindowKernel>;
 
 constexpr size_t kFramesAtOnce = 512;
-
-// A frame is cut in two at `middle`. The rows after that have one state, which grows. Each row
-// before it has the state from there to the middle, and those are worked out again whenever the
-// frame has left them all behind. So a row costs three steps, however wide the frame is.
-template <typename Fold>
-class FoldSlider {
- public:
-  explicit FoldSlider(duck::ClientContext& context) : heads_(context) {}
-
-  int64_t FirstNeeded(bool only_grows) const { return only_grows ? end_ : middle_; }
-
-  void Slide(const Fold fold, std::span<const RowSpan> frames, const auto input, FlatValues out) {
-    // Copies, which the compiler knows that no result overwrites.
-    State tail = tail_;
-    int64_t middle = middle_;
-    int64_t end = end_;
-    for (size_t i = 0; i < frames.size(); ++i) {
-      const RowSpan frame = frames[i];
-      if (frame.begin > middle) {
-        middle = end = std::max(end, frame.begin);
-        MakeHeads(fold, {frame.begin, middle}, input);
-        tail = {};
-      }
-      for (; end < frame.end; ++end) input(end, [&](auto row) { fold.Add(tail, row); });
-      auto& result = out.As<typename Fold::Result>()[i];
-      out.nulls[i] = frame.begin == middle
-                         ? !fold.Finish(tail, result)
-                         : !fold.Finish(fold.Join(heads_[middle - frame.begin - 1], tail), result);
-    }
-    tail_ = tail;
-    middle_ = middle;
-    end_ = end;
-  }
-
- private:
-  using State = Fold::State;
-
-  void MakeHeads(const Fold fold, RowSpan rows, const auto input) {
-    if (std::ssize(heads_) < rows.end - rows.begin) heads_.resize(rows.end - rows.begin);
-    State head{};
-    for (int64_t back = 0; back < rows.end - rows.begin; ++back) {
-      input(rows.end - 1 - back, [&](auto row) {
-        State one{};
-        fold.Add(one, row);
-        head = fold.Join(one, head);
-      });
-      heads_[back] = head;
-    }
-  }
-
-  CountedVector<State> heads_;  // from the middle backwards
-  State tail_{};
-  int64_t middle_ = 0;
-  int64_t end_ = 0;
-};
 
 template <typename T>
 struct Quantile : OfOneColumn<T> {
@@ -105,8 +52,8 @@ class QuantileSlider {
 
   int64_t FirstNeeded(bool only_grows) const { return only_grows ? held_.end : held_.begin; }
 
-  void Slide(const auto quantile, std::span<const RowSpan> frames, const auto input,
-             FlatValues out) {
+  void Slide(const auto quantile, std::span<const RowSpan> frames, int64_t /*shift*/,
+             const auto input, FlatValues out) {
     for (size_t i = 0; i < frames.size(); ++i) {
       MoveTo(frames[i], input);
       out.nulls[i] = values_.size() == 0;
@@ -169,11 +116,12 @@ class SlidingKernel final : public WindowKernel {
         visit(*kept);
       }
     };
+    const int64_t shift = stretch.place - partition.rows.end();
     std::array<RowSpan, kFramesAtOnce> room;  // NOLINT(*-member-init): Find fills it
     for (size_t first = 0; first < stretch.rows; first += kFramesAtOnce) {
       const auto frames = std::span(room).first(std::min(kFramesAtOnce, stretch.rows - first));
       frame.Find(partition.progress, stretch, first, frames);
-      partition.slider.Slide(function_, frames, input,
+      partition.slider.Slide(function_, frames, shift, input,
                              {stretch.results.data + (first * sizeof(typename Function::Result)),
                               stretch.results.nulls + first});
     }
@@ -213,8 +161,8 @@ struct RowCounter {
   explicit RowCounter(duck::ClientContext& /*context*/) {}
 
   static int64_t FirstNeeded(bool /*only_grows*/) { return std::numeric_limits<int64_t>::max(); }
-  static void Slide(CountFold /*fold*/, std::span<const RowSpan> frames, const auto& /*input*/,
-                    FlatValues out) {
+  static void Slide(CountFold /*fold*/, std::span<const RowSpan> frames, int64_t /*shift*/,
+                    const auto& /*input*/, FlatValues out) {
     std::ranges::transform(frames, out.As<int64_t>(),
                            [](RowSpan rows) { return rows.end - rows.begin; });
   }
@@ -222,8 +170,11 @@ struct RowCounter {
 
 class Maker {
  public:
-  Maker(duck::ClientContext& context, const BoundWindowExpression& call)
-      : context_(context), call_(call) {}
+  // With `paged`, it makes no kernel. It sets that instead, if the call is a fold that gives
+  // floats.
+  Maker(duck::ClientContext& context, const BoundWindowExpression& call,
+        PagedSliderMaker* paged = nullptr)
+      : context_(context), call_(call), paged_(paged) {}
 
   Made Make() const {
     static const std::map<std::string_view, VarianceFold> kVariances = {
@@ -260,6 +211,15 @@ class Maker {
   Made Slide(const Function& function) const {
     if (duck::GetTypeIdSize(call_.return_type.InternalType()) != sizeof(typename Function::Result))
       return nullptr;
+    if (paged_ != nullptr) {
+      if constexpr (std::is_same_v<Slider, FoldSlider<Function>> &&
+                    std::is_floating_point_v<typename Function::Result>) {
+        *paged_ = [&context = context_, function](const duck::WindowPartitionInput& rows) {
+          return std::make_unique<PagedFoldSlider<Function>>(context, rows, function);
+        };
+      }
+      return nullptr;
+    }
     auto kernel = std::make_unique<SlidingKernel<Function, Slider>>(context_, call_, function);
     const auto frame = Frame::Of(context_, call_, *kernel);
     if (!frame) return nullptr;
@@ -335,12 +295,21 @@ class Maker {
 
   duck::ClientContext& context_;
   const BoundWindowExpression& call_;
+  PagedSliderMaker* const paged_;
 };
 
 }  // namespace
 
 Made MakeSlidingKernel(duck::ClientContext& context, const BoundWindowExpression& call) {
   return Maker(context, call).Make();
+}
+
+bool SlideInEngine(duck::ClientContext& context, BoundWindowExpression& call) {
+  if (call.distinct || !call.arg_orders.empty() || !call.return_type.IsFloating()) return false;
+  PagedSliderMaker make;
+  Maker(context, call, &make).Make();
+  if (make) UsePagedSliders(context, call, make);
+  return make != nullptr;
 }
 
 }  // namespace lacuna::query

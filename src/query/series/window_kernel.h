@@ -32,6 +32,7 @@ struct Stretch {
   const bool* is_peer = nullptr;         // of the row before; only with `needs_peers`
   FlatValues results;                    // Its `nulls` are there, and all false.
   duck::ArenaAllocator* text = nullptr;  // for results' text that is not from this stretch
+  int64_t place = 0;                     // how many rows the partition has before it
 };
 
 // Immutable. Many partitions are under way at once, each on any thread, but on one at a time.

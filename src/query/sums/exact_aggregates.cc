@@ -316,22 +316,27 @@ bool HasRoomForExactStates(const duck::LogicalOperator& op) {
   return LeastStateWithoutRoom(op) == SIZE_MAX;
 }
 
+void RoundOnce(duck::Expression& call) {
+  const duck::AggregateFunction* form = ExactFormOf(call);
+  if (form == nullptr) return;
+  const auto replace = [&](duck::AggregateFunction& function) {
+    function.name = std::exchange(function, *form).name;
+    function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
+  };
+  if (call.GetExpressionClass() == duck::ExpressionClass::BOUND_AGGREGATE) {
+    auto& aggregate = call.Cast<duck::BoundAggregateExpression>();
+    replace(aggregate.function);
+    aggregate.order_bys.reset();
+  } else {
+    replace(*call.Cast<duck::BoundWindowExpression>().aggregate);
+  }
+}
+
 void RoundAggregatesOnce(duck::LogicalOperator& plan) {
   for (const auto& child : plan.children) RoundAggregatesOnce(*child);
   const size_t too_large = LeastStateWithoutRoom(plan);
   for (const ExpressionPtr& call : plan.expressions) {
-    if (!WillRoundOnce(*call) || ExactStateBytes(*call) >= too_large) continue;
-    const auto replace = [&](duck::AggregateFunction& function) {
-      function.name = std::exchange(function, *ExactFormOf(*call)).name;
-      function.order_dependent = duck::AggregateOrderDependent::NOT_ORDER_DEPENDENT;
-    };
-    if (call->GetExpressionClass() == duck::ExpressionClass::BOUND_AGGREGATE) {
-      auto& aggregate = call->Cast<duck::BoundAggregateExpression>();
-      replace(aggregate.function);
-      aggregate.order_bys.reset();
-    } else {
-      replace(*call->Cast<duck::BoundWindowExpression>().aggregate);
-    }
+    if (WillRoundOnce(*call) && ExactStateBytes(*call) < too_large) RoundOnce(*call);
   }
 }
 

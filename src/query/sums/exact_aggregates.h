@@ -9,11 +9,13 @@ namespace lacuna::query {
 
 // For a call of an aggregate or a window.
 bool AddsUpFloats(const duck::Expression& call);
-// Not in a frame that moves, which would pay for each row. That takes its rows in a fixed order.
+// Not in a frame that moves, which would pay for each row. See plan/engine_frames.h for that.
 bool WillRoundOnce(const duck::Expression& call);
 // If not, the calls with the largest states round at each step, such as over 370 correlations.
 bool HasRoomForExactStates(const duck::LogicalOperator& op);
 
+// Gives a call that adds up floats the exact form of its function.
+void RoundOnce(duck::Expression& call);
 // After optimization, which may bind a call again by its name.
 void RoundAggregatesOnce(duck::LogicalOperator& plan);
 

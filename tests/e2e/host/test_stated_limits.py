@@ -6,8 +6,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-import numpy as np
-import pyarrow as pa
 import pytest
 
 from harness.program import wait_until
@@ -72,18 +70,3 @@ def test_only_the_exit_status_tells_of_csv_in_a_pipe_whose_writers_all_died(shar
         assert query.wait() == -signal.SIGKILL
     header, *rows, _perhaps_cut = arrived.decode().split("\n")
     assert (header, rows) == ("range", [str(n) for n in range(len(rows))])
-
-
-@pytest.mark.release_only
-def test_a_spilled_frame_differs_only_in_the_last_digits_of_floats(make_cluster):
-    cluster = make_cluster(threads=1, reuse=False)
-    ids = np.arange(6_000_000)
-    publish(cluster, pa.table({"id": ids * 7919 % len(ids), "x": ids % 9973 / 7}))
-    sums = "id, sum(x) OVER w AS floats, sum(x::DECIMAL(18, 6)) OVER w AS decimals"
-    sql = f"""SELECT {sums} FROM t WINDOW w AS (PARTITION BY id % 50 ORDER BY id ROWS 99 PRECEDING)
-        QUALIFY id % 6007 = 0 ORDER BY id"""
-    roomy = cluster.host.arrow(sql)
-    cluster.host.restart(memory_limit="300M")
-    spilled = cluster.host.arrow(sql)
-    assert spilled.drop("floats") == roomy.drop("floats")
-    assert spilled["floats"].to_numpy() == pytest.approx(roomy["floats"].to_numpy(), rel=1e-13)
