@@ -372,6 +372,18 @@ Result<TierTime> Peers::AgreedTime() {
               "cluster status`");
 }
 
+std::vector<ClockReading> Peers::Clocks() const {
+  std::vector<ClockReading> clocks = {clock_.Read()};
+  const MutexLock lock(mutex_);
+  for (const net::Member& member : placement_->members()) {
+    const auto found = liveness_.find(member.address);
+    if (member.address == self_ || found == liveness_.end()) continue;
+    if (const auto& reading = found->second.reading)
+      clocks.push_back(reading->Later(MonotonicMs()));
+  }
+  return clocks;
+}
+
 std::optional<int64_t> Peers::SurelyAgoMs(int64_t span_ms) const {
   const ClockReading own = clock_.Read();
   std::vector<int64_t> times;

@@ -185,6 +185,8 @@ class Peers {
   // all that were heard if most have not been there so long. Absent while too few have answered a
   // ping.
   std::optional<int64_t> SurelyAgoMs(int64_t span_ms) const;
+  // The members' clocks, as far as pings have told of them.
+  std::vector<ClockReading> Clocks() const;
   WallClock& clock() const { return clock_; }
   // What an origin has just said its clock reads, in answer to a question sent at `asked`.
   void NoteClock(const std::string& address, int64_t time_ms, Deadline asked);
