@@ -268,7 +268,10 @@ Result<VerifyReport> Mirror::Verify(const VerifyProgress& progress, const std::s
   LACUNA_TRY(parts_->pins.Rewrite());
   LACUNA_ASSIGN(VerifyReport report, parts_->janitor.Verify(progress, stop));
   SavePinnedCopy(*parts_);
-  if (report.damaged_pages > 0) parts_->pages.DropCache();
+  if (report.damaged_pages > 0) {
+    parts_->pages.DropCache();
+    parts_->disk.claims.NoteLossOfAll();
+  }
   report.reclaimed_bytes = used_before - std::min(used_before, parts_->budget.used_bytes());
   return report;
 }

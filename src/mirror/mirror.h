@@ -26,6 +26,7 @@
 
 namespace lacuna::mirror {
 
+class ClaimHolder;
 struct Parts;
 
 // Admissions and reservations must end before the mirror does.
@@ -84,6 +85,8 @@ class Mirror {
   // having evicted nothing, if the fill can't fit beside the pins and its tenant's other fills.
   Result<std::unique_ptr<Admission>> Begin(std::vector<format::FileChunks> needed,
                                            const std::stop_token& stop = {}, Tenant tenant = {});
+  // For a query that relies on what earlier ones left held: see claim_holder.h.
+  std::unique_ptr<ClaimHolder> HoldClaims(Purpose purpose);
   // Admission::Write, for whichever admissions need the chunk. If none does, it is dropped.
   Status Write(const std::string& table, const format::VerifiedChunk& chunk);
   // What is held, without changing anything. Bytes that are only written count as lacking, though

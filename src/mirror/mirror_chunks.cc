@@ -150,6 +150,7 @@ FileUses Mirror::Uses(const std::string& table, const Digest& id) {
   const SparseFilePtr file = OrNothing(*parts_, [&] { return parts_->files.Find({table, id}); });
   parts_->recorder.TrimCache();
   if (!file) return {};
+  file->SettleUses();
   // In this order, since the excerpt only grows.
   FileUses uses{.chunks = file->Uses(parts_->clock.now())};
   uses.footer = file->footer();

@@ -106,6 +106,7 @@ Result<format::FooterPtr> FileSet::ReadFooter(const FileName& name, uint64_t fil
 
 Status FileSet::RemoveDamaged(const FileRow& row, const Error& cause) {
   spdlog::warn("dropping {}, which is damaged: {}", row.name.ToString(), cause.message);
+  disk_.claims.NoteLoss(row.name.id);
   Update update;
   update.removed_files.push_back(row.key);
   LACUNA_TRY(presence_.Write(update));
@@ -316,6 +317,7 @@ void FileSet::Narrow(const SparseFilePtr& file,
 Status FileSet::Rebuild(PinnedCopy& pinned) {
   std::vector<std::unique_lock<Mutex>> no_loads(load_mutexes_.begin(), load_mutexes_.end());
   for (const SparseFilePtr& file : Loaded()) file->Unrecord();
+  disk_.claims.NoteLossOfAll();
   LACUNA_TRY(presence_.Recreate());
   pinned.Restore([this](const FileName& name) {
     return Peek(name) ? std::nullopt : std::optional(++last_key_);

@@ -130,6 +130,11 @@ void PageStore::Committed(const Update& update) {
   }
 }
 
+void PageStore::NoteUse(FileName name) {
+  const MutexLock lock(mutex_);
+  used_.insert(std::move(name));
+}
+
 void PageStore::DropCache() {
   const MutexLock lock(mutex_);
   cache_.Clear();

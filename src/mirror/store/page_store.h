@@ -37,6 +37,9 @@ class PageStore {
   bool Put(const format::Root& root);
   void Put(const std::string& table, const format::PagePtr& page);
 
+  // As if it had been read.
+  void NoteUse(FileName name);
+
   bool AnyPending(std::span<const Digest> ids) const;
   uint64_t pending_bytes() const;
   // Adds what is pending to `update`, and with `with_use`, which pages have been used since.

@@ -94,6 +94,7 @@ void SparseFile::Narrow(const std::function<bool(const std::string& column)>& st
   if (names.size() == columns.size()) return;
   names.emplace_back(format::kPartsListName);
   if (!format::Covers(*excerpt_, names)) names.pop_back();
+  disk_.claims.NoteLoss(name_.id);
   excerpt_ = format::CutExcerpt(excerpt_, names);
   excerpt_stale_ = row_stale_ = true;
   ChargeMemoryLocked();

@@ -19,6 +19,7 @@
 #include "mirror/store/descriptor_cache.h"
 #include "mirror/store/heat.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/standing_claims.h"
 
 namespace lacuna::mirror {
 
@@ -42,6 +43,7 @@ struct Disk {
   std::atomic<uint64_t> damaged_chunks = 0;
   std::atomic<uint64_t> damaged_files = 0;
   AskLog asks{};
+  StandingClaims claims{};  // They must hear of whatever stops being held.
 };
 
 // A change to one file's presence map.
@@ -147,6 +149,8 @@ class SparseFile {
   void Use(std::span<const uint32_t> indexes, const HeatClock::Use& use);
   // Gives them the heat of one use, which their first real use does not add to.
   void Expect(std::span<const uint32_t> indexes, double now);
+  // Adds the uses that it has had through standing claims. Call it before going by its heat.
+  void SettleUses();
   void ForgetUses(std::span<const uint32_t> indexes);
   // As FileUses::chunks.
   std::vector<std::pair<uint32_t, double>> Uses(double now) const;

@@ -122,6 +122,7 @@ void SparseFile::SetLocked(uint32_t index, State state) {
   };
   unheld_chunks_ += unheld(state) - unheld(from);
   LACUNA_CHECK(unheld_chunks_ <= footer_slot_);
+  if (IsHeld(from) && !IsHeld(state)) disk_.claims.NoteLoss(name_.id);
   slots_[index].state = state;
 }
 
@@ -316,6 +317,16 @@ void SparseFile::Expect(std::span<const uint32_t> indexes, double now) {
     slot.heat = std::max(slot.heat, static_cast<float>(now));
   }
   heat_stale_ = true;
+}
+
+void SparseFile::SettleUses() {
+  constexpr double kCountMax = 16;  // More would add no heat.
+  for (const auto& [indexes, uses] : disk_.claims.TakeUses(name_.table, name_.id)) {
+    for (int64_t left = std::lround(std::min(uses.count, kCountMax)); left > 0; --left)
+      Use(indexes, HeatClock::Use(uses.last_at, uses.budget_share));
+    if (uses.expected_at > uses.last_at) Expect(indexes, uses.expected_at);
+    Warm(footer_slot_, static_cast<float>(std::max(uses.last_at, uses.expected_at)));
+  }
 }
 
 void SparseFile::ForgetUses(std::span<const uint32_t> indexes) {

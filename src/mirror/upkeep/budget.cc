@@ -109,9 +109,11 @@ Status Budget::TrimPages() {
   const auto page_bytes = [&] { return presence_.totals().page_bytes; };
   const auto is_pinned = [&](const Digest& id) { return pins_.Keeps(id); };
   for (uint64_t after_last_round = 0; page_bytes() > bytes_ / kPageShare;) {
+    for (auto& [table, id] : disk_.claims.TakeUsedPages()) pages_.NoteUse({std::move(table), id});
     LACUNA_TRY(recorder_.Save({}, Recorder::Heat::kSave));
     LACUNA_ASSIGN(const bool round_ended, presence_.TrimPages(bytes_ / kPageShare / 2, is_pinned));
     pages_.DropCache();
+    disk_.claims.NoteLossOfAll();
     // Pins may keep more than the share.
     if (round_ended && after_last_round > 0 && page_bytes() >= after_last_round) break;
     if (round_ended) after_last_round = page_bytes();
@@ -241,6 +243,7 @@ Result<EvictReport> Budget::Evict(const EvictRequest& request) {
     const auto is_pinned = [&](const Digest& id) { return pins_.Keeps(id); };
     LACUNA_TRY(presence_.RemoveUnpinnedPages(request.table, is_pinned));
     pages_.DropCache();
+    disk_.claims.NoteLossOfAll();
   }
   LACUNA_TRY(presence_.Shrink());
   report.freed_bytes = used_before - std::min(used_before, used_bytes());

@@ -169,6 +169,7 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     if (!file) continue;
     const auto place = static_cast<uint32_t>(plan.files.size());
     plan.files.push_back(row.name);
+    file->SettleUses();
     const std::vector<HeldSlot> held = file->HeldSlots();
     std::vector<bool> pinned;
     for (const HeldSlot& slot : held) {
