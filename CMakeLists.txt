@@ -40,6 +40,10 @@ lacuna_folder(publish lacuna_rules lacuna_mend)
 lacuna_folder(backup lacuna_publish)
 lacuna_folder(fill lacuna_mirror lacuna_net)
 lacuna_folder(query lacuna_fill lacuna_mend duckdb Arrow::arrow_shared)
+# Loops that are to become vector instructions, with no product fused into a sum: see clones.h.
+file(GLOB vector_loops CONFIGURE_DEPENDS src/query/simd/*.cc)
+set_source_files_properties(${vector_loops} PROPERTIES COMPILE_OPTIONS
+                            "-O3;-fno-trapping-math;-ffp-contract=off")
 lacuna_folder(host lacuna_query Parquet::parquet_shared)
 find_package(AWSSDK REQUIRED COMPONENTS s3 sts)
 find_package(CURL REQUIRED)

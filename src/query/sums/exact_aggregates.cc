@@ -6,8 +6,8 @@
 #include <tuple>
 
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
-#include "query/sums/exact_sum.h"
 #include "query/sums/fold_aggregate.h"
+#include "query/sums/powers.h"
 #include "query/types/window_frames.h"
 
 namespace lacuna::query {
@@ -15,38 +15,6 @@ namespace {
 
 using duck::LogicalType;
 using Answer = std::optional<double>;
-
-// The sums of a column's first `kCount` powers.
-template <size_t kCount>
-struct Powers : Powers<kCount - 1> {
-  void Add(double value) {
-    Powers<kCount - 1>::Add(value);
-    std::array<double, kCount> factors{};
-    factors.fill(value);
-    sum.Add(factors);
-  }
-  void Merge(const Powers& other) {
-    Powers<kCount - 1>::Merge(other);
-    sum.Merge(other.sum);
-  }
-
-  ExactSum<kCount> sum;
-};
-
-struct OfOneColumn {
-  using Input = double;
-  static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
-    ForEachValue<double>(arguments, count, visit);
-  }
-
-  int64_t rows = 0;
-};
-
-template <>
-struct Powers<0> : OfOneColumn {
-  void Add(double /*value*/) { ++rows; }
-  void Merge(const Powers& other) { rows += other.rows; }
-};
 
 struct Pairs : Powers<0> {
   using Input = std::array<double, 2>;
@@ -75,7 +43,7 @@ struct Pairs : Powers<0> {
 
 // A product is the sum of its factors' logarithms, of which it keeps 11 bits more than a double
 // has.
-struct Factors : OfOneColumn {
+struct Factors : Powers<0> {
   void Add(double value) {
     ++rows;
     is_negative ^= std::signbit(value);
@@ -232,10 +200,13 @@ struct Exact {
     Sums::ReadAll(arguments, count, visit);
   }
   [[gnu::flatten]] static void Add(Sums& sums, const Input& input) { sums.Add(input); }
-  static Sums Join(Sums one, const Sums& other) {
-    one.Merge(other);
-    return one;
+  static void AddAll(Sums& sums, std::span<const double> terms)
+    requires std::is_same_v<Sums, Powers<1>>
+  {
+    sums.rows += std::ssize(terms);
+    sums.sum.AddAll(terms);
   }
+  static void Merge(Sums& sums, const Sums& later) { sums.Merge(later); }
   static bool Finish(const Sums& sums, double& result) {
     const Answer answer = sums.rows > 0 ? kFormula(sums) : std::nullopt;
     result = answer.value_or(0);
@@ -306,6 +277,11 @@ size_t LeastStateWithoutRoom(const duck::LogicalOperator& op) {
 }  // namespace
 
 bool AddsUpFloats(const duck::Expression& call) { return ExactFormOf(call) != nullptr; }
+
+bool SumsFirstPowers(const duck::AggregateFunction& function) {
+  static const std::array kUpdates = {Make<Sum>().update, Make<Mean>().update};
+  return std::ranges::find(kUpdates, function.update) != kUpdates.end();
+}
 
 bool WillRoundOnce(const duck::Expression& call) {
   return AddsUpFloats(call) && (call.GetExpressionClass() != duck::ExpressionClass::BOUND_WINDOW ||

@@ -11,7 +11,10 @@
 #include <boost/multiprecision/cpp_bin_float.hpp>
 #include <cmath>
 #include <cstdint>
+#include <span>
 #include <utility>
+
+#include "query/simd/slices.h"
 
 namespace lacuna::query {
 
@@ -68,10 +71,42 @@ class ExactSum {
     }
   }
 
-  void Merge(ExactSum other) {
+  // These two leave the very state that Add() of each term would.
+  void AddAll(std::span<const double> terms)
+    requires(kFactors == 1)
+  {
+    std::array<uint32_t, kTermsAtOnce> misfits;  // NOLINT(*-member-init): ListMisfits fills it
+    while (terms.size() >= kTermsAtOnceMin) {
+      const std::span some = terms.first(std::min(terms.size(), kTermsAtOnce));
+      terms = terms.subspan(some.size());
+      const auto cuts = simd::Cuts::For(some);
+      simd::SlicedSum sliced;
+      const size_t count = simd::AddSlices(some, cuts, sliced);
+      AddSliced(sliced, cuts);
+      if (count > 0) simd::ListMisfits(some, cuts, misfits.data());
+      for (size_t i = 0; i < count; ++i) Add({some[misfits[i]]});
+    }
+    for (const double term : terms) Add({term});
+  }
+  void AddSliced(const simd::SlicedSum& sliced, simd::Cuts cuts)
+    requires(kFactors == 1)
+  {
+    if (sliced.terms() == 0) return;
+    Reach(sliced.has_nonzero_term() ? cuts.word() - (sliced.reaches_word() ? 0 : 1) : 1);
+#pragma GCC unroll 3
+    for (size_t slice = 0; slice < 3; ++slice) {
+      const int place = cuts.PlaceOf(slice);
+      // A slice above the first counter is 0.
+      if (const auto counter = static_cast<size_t>(top_ - (place / 64)); counter < counters_.size())
+        counters_[counter].value += Signed{sliced.lanes[slice]} * (int64_t{1} << (place % 64));
+    }
+  }
+
+  void Merge(const ExactSum& other) {
     Reach(other.top_);
-    other.Reach(top_);
-    for (size_t i = 0; i < counters_.size(); ++i) counters_[i].value += other.counters_[i].value;
+    const auto lower = static_cast<size_t>(top_ - other.top_);
+    for (size_t i = lower; i < counters_.size(); ++i)
+      counters_[i].value += other.counters_[i - lower].value;
     not_finite_ += other.not_finite_;
   }
 
@@ -108,11 +143,13 @@ class ExactSum {
 
   static constexpr unsigned kExponentBits = 11;
   static constexpr unsigned kNotFinite = (1 << kExponentBits) - 1;
-  static constexpr int kScaleStart = 1023 + 63;
+  static constexpr size_t kTermsAtOnce = 2048;
+  static constexpr size_t kTermsAtOnceMin = 16;
 
   // The power of 2 that a counter counts.
   int UnitOf(size_t counter) const {
-    return (64 * (top_ - static_cast<int>(counter))) - (kScaleStart * static_cast<int>(kFactors));
+    return (64 * (top_ - static_cast<int>(counter))) -
+           (simd::kScaleStart * static_cast<int>(kFactors));
   }
 
   void Reach(int word) {

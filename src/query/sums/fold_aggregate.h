@@ -6,7 +6,8 @@
 
 namespace lacuna::query {
 
-// A FoldOf gives the fold for a call's AggregateInputData.
+// A fold may have AddAll(state, doubles), and Merge(state, later) in place of Join. A FoldOf gives
+// the fold for a call's AggregateInputData.
 template <typename Fold, typename FoldOf>
 class FoldAggregate {
  public:
@@ -27,8 +28,9 @@ class FoldAggregate {
   static void Initialize(const duck::AggregateFunction& /*function*/, duck::data_ptr_t state) {
     new (state) State();
   }
-  static void Update(duck::Vector* arguments, duck::AggregateInputData& input, duck::idx_t columns,
-                     duck::Vector& states, duck::idx_t count) {
+  [[gnu::flatten]] static void Update(duck::Vector* arguments, duck::AggregateInputData& input,
+                                      duck::idx_t columns, duck::Vector& states,
+                                      duck::idx_t count) {
     const Fold fold = FoldOf()(input);
     duck::UnifiedVectorFormat places;
     states.ToUnifiedFormat(count, places);
@@ -38,9 +40,18 @@ class FoldAggregate {
       fold.Add(*all[selection != nullptr ? selection[row] : row], seen);
     });
   }
-  static void UpdateOne(duck::Vector* arguments, duck::AggregateInputData& input,
-                        duck::idx_t columns, duck::data_ptr_t state, duck::idx_t count) {
+  [[gnu::flatten]] static void UpdateOne(duck::Vector* arguments, duck::AggregateInputData& input,
+                                         duck::idx_t columns, duck::data_ptr_t state,
+                                         duck::idx_t count) {
     const Fold fold = FoldOf()(input);
+    if constexpr (requires(State& all) { fold.AddAll(all, {}); }) {
+      if (count <= STANDARD_VECTOR_SIZE) {
+        std::array<double, STANDARD_VECTOR_SIZE> terms;  // NOLINT(*-member-init): filled to `end`
+        double* end = terms.data();
+        fold.ReadAll({arguments, columns}, count, [&](size_t, double seen) { *end++ = seen; });
+        return fold.AddAll(*reinterpret_cast<State*>(state), {terms.data(), end});
+      }
+    }
     fold.ReadAll({arguments, columns}, count, [=](size_t /*row*/, const Fold::Input& seen) {
       fold.Add(*reinterpret_cast<State*>(state), seen);
     });
@@ -50,7 +61,11 @@ class FoldAggregate {
     const Fold fold = FoldOf()(input);
     auto* targets = duck::FlatVector::GetData<State*>(earlier);
     ForEachValue<State*>({&later, 1}, count, [&](size_t row, const State* state) {
-      *targets[row] = fold.Join(*targets[row], *state);
+      if constexpr (requires { fold.Merge(*targets[row], *state); }) {
+        fold.Merge(*targets[row], *state);
+      } else {
+        *targets[row] = fold.Join(*targets[row], *state);
+      }
     });
   }
   static void Finalize(duck::Vector& states, duck::AggregateInputData& input, duck::Vector& out,
