@@ -52,9 +52,31 @@ At first only clients checked the id. But a dead member's address may go to anot
 the stranger and refused to forget it. At the next restart it merged the stranger's ledger, so that both tiers listed all origins, copied
 each other's files, and stopped. Ignoring a stranger's roster in each place that reads one would still count its copies and its votes.
 
-So every call between origins names the caller and its ids, and the origin that is called refuses if it has none of them. The caller then counts it
-as down. An origin of a tier without an id goes by whether it knows the caller's address. Origins that read one etcd share its ids before they call
-each other, so a lone origin can still join a tier with its tables. A tier that has no id yet sends none, and is not protected.
+So every call between origins names the caller's ids, and an origin that has other ids refuses it. The caller then counts it as down. Origins
+that read one etcd share its ids before they call each other, so a lone origin can still join a tier with its tables.
+
+### While one side has no id
+
+Our first rule had two faults. A tier without an id sent nothing, so it merged with any stranger. And an origin without an id refused every
+caller whose address it did not know. So when a site and its etcd were rebuilt on empty disks, the site refused the origins that had been added
+later, which had the only copies.
+
+| Option | Verdict |
+|---|---|
+| Draw a second id with the first roster | A tier that has an origin of 0.5.0 can't store it, and a dead origin of 0.5.0 keeps the tier in that state |
+| The origin that is called must know the caller's address | It refuses a rebuilt site's later origins. Two tiers that have traded machines also know each other's addresses. |
+| Both must follow the same etcd | An origin that was given up beside an old etcd would never hear that it is forgotten |
+| **The same etcd, or else the origin that is called knows every address that the caller knows** | Chosen |
+
+Origins that follow one etcd share a catalog, so they are one tier whatever their disks say. That admits joining origins and the later origins
+of a rebuilt site. A roster never loses a seat, so an origin that stayed behind with an old etcd knows only addresses that its tier knows too.
+
+Three cases remain, and each needs a tier without an id:
+
+- An origin of 0.5.0 sends no header and checks none. It can still take a stranger for a member, or be taken for one.
+- A new tier that consists only of machines that another tier once had, and that loses one of them back to that tier, looks exactly like origins
+  that were given up beside an old etcd. It hears that it is forgotten, and stops. It has no table to lose unless it has an origin of 0.5.0.
+- etcd derives a cluster's id from its members' peer URLs. Two etcd clusters with the same peer URLs, such as `localhost`, count as one.
 
 ## A forgotten origin with an old etcd
 

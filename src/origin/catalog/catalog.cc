@@ -275,6 +275,7 @@ Status Catalog::Check(StoreSession session) {
   };
   LACUNA_ASSIGN(const bool has_stayed, note_catalog(/*vouched=*/false));
   cluster_ = cluster;
+  peers_.SetEtcd(cluster);
   Recovery recovery = NewRecovery(session);
   const Status checked = recovery.Run(!has_stayed);
   versions_restored_ += recovery.versions_restored();

@@ -151,6 +151,16 @@ void Peers::SetRoster(const Roster& roster) {
   const std::set<std::string> members = MembersLocked();
   identity_.place =
       std::format("{:016x}", FastHash(net::JoinAddresses({members.begin(), members.end()})));
+  std::set<std::string> names = members;
+  names.insert(forgotten_.begin(), forgotten_.end());
+  // Lone origins that are becoming a tier each have an id of their own, and no rules yet.
+  if (rules_ >= net::kRulesWithIds && !identity_.ids.empty()) names = identity_.ids;
+  caller_ = net::JoinAddresses({names.begin(), names.end()});
+}
+
+void Peers::SetEtcd(uint64_t cluster) {
+  const MutexLock lock(mutex_);
+  identity_.etcd = std::to_string(cluster);
 }
 
 TierIdentity Peers::identity() const {
@@ -609,13 +619,10 @@ net::Task<Result<std::string>> Peers::Send(const Question& question, net::Header
   request.headers = std::move(headers);
   request.headers.Add(std::string(kSeatHeader), question.address);
   {
-    // Lone origins that are becoming a tier each have an id of their own, and no rules yet.
     const MutexLock lock(mutex_);
-    if (rules_ >= net::kRulesWithIds && !identity_.ids.empty()) {
-      std::vector<std::string> caller = {self_};
-      caller.insert(caller.end(), identity_.ids.begin(), identity_.ids.end());
-      request.headers.Add(std::string(kCallerHeader), net::JoinAddresses(caller));
-    }
+    request.headers.Add(std::string(kCallerHeader), caller_);
+    if (!identity_.etcd.empty())
+      request.headers.Add(std::string(kCallersEtcdHeader), identity_.etcd);
   }
   const net::CallOptions options{
       .deadline = After(timeout.value_or(kLongestSilence)),

@@ -71,10 +71,11 @@ struct Unwell {
   std::set<std::string> slow;
 };
 
-// What a net::TierName is checked against.
+// What a net::TierName, or a call from another origin, is checked against.
 struct TierIdentity {
   std::set<std::string> ids;  // See Roster::ids.
   std::string place;          // See net::TierName.
+  std::string etcd;           // See kCallersEtcdHeader. Empty until this origin has reached it.
 };
 
 // Thread-safe. Calls block, and a reply that is not a success becomes its Error.
@@ -121,6 +122,7 @@ class Peers {
   const std::set<std::string>& seeds() const { return seeds_; }
 
   void SetRoster(const Roster& roster);
+  void SetEtcd(uint64_t cluster);  // See CatalogStore::cluster().
   std::shared_ptr<const net::Placement> placement() const;
   // For Record::tier. Take it before any copy is counted.
   TierShape shape() const;
@@ -267,6 +269,7 @@ class Peers {
   std::shared_ptr<const net::Placement> placement_ LACUNA_GUARDED_BY(mutex_);
   TierShape shape_ LACUNA_GUARDED_BY(mutex_);
   TierIdentity identity_ LACUNA_GUARDED_BY(mutex_);
+  std::string caller_ LACUNA_GUARDED_BY(mutex_);  // The value of kCallerHeader.
   uint64_t revision_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t most_ LACUNA_GUARDED_BY(mutex_) = 1;  // A majority of the voters.
   uint64_t rules_ LACUNA_GUARDED_BY(mutex_) = 0;

@@ -72,14 +72,18 @@ bool IsMadeAnew(Core& core, const net::TierName& name) {
   return own.ids.empty() && own.place == name.place && !HasTables(core.ledger());
 }
 
-// `caller` is the list in kCallerHeader.
-bool IsOfAnotherTier(Core& core, const std::vector<std::string>& caller) {
+// journal/tier-ids.md gives the reasons for each step.
+bool IsOfAnotherTier(Core& core, const net::Headers& headers) {
+  const auto caller = net::SplitAddresses(headers.Find(kCallerHeader).value_or(""));
   if (caller.empty() || core.peers().lone()) return false;  // A lone one refuses all origins.
-  const std::set<std::string> ids = core.peers().identity().ids;
-  if (!ids.empty()) return std::ranges::find_first_of(caller, ids) == caller.end();
-  // An origin on an empty disk is in no tier yet, and may have to learn all from the caller.
-  if (core.ledger().roster().seats.empty()) return false;
-  return !Strangers(core, {caller.front()}).empty();
+  const TierIdentity own = core.peers().identity();
+  if (net::IsTierId(caller.front()) && !own.ids.empty()) {
+    return std::ranges::find_first_of(caller, own.ids) == caller.end();
+  }
+  // One side has no id. Origins that follow one etcd are in one tier, whatever else they know.
+  if (headers.Find(kCallersEtcdHeader) == own.etcd) return false;
+  // An origin of this tier that has not reached this etcd knows only addresses that this one knows.
+  return !Strangers(core, caller).empty();
 }
 
 }  // namespace
@@ -162,9 +166,11 @@ std::string KnownAddresses(Core& core) {
 
 Status CheckMeansThisSeat(Core& core, const net::Headers& headers) {
   const Peers& peers = core.peers();
-  if (IsOfAnotherTier(core, net::SplitAddresses(headers.Find(kCallerHeader).value_or("")))) {
-    return Fail(Code::kUnavailable, Reason::kNoAnswer,
-                "that address now belongs to another tier; `lacuna cluster forget` it");
+  if (IsOfAnotherTier(core, headers)) {
+    return Fail(Code::kUnavailable, Reason::kNoAnswer, "{}",
+                peers.identity().etcd.empty()
+                    ? "it has yet to reach its etcd, and so can't tell whether it is in this tier"
+                    : "that address now belongs to another tier; `lacuna cluster forget` it");
   }
   const auto seat = headers.Find(kSeatHeader);
   if (!seat || *seat == peers.self() || peers.lone()) return {};

@@ -25,6 +25,12 @@ def status_of(cluster, origin):
     return OriginConnection(origin, tls_context(cluster.origin.config)).post("/v1/tier/status")
 
 
+def wait_until_empty_tier_vouches(cluster, origins):
+    wait_until(
+        lambda: {ask_head(cluster, origin) for origin in origins} == {"no_such_table"}, "the tier"
+    )
+
+
 def run_first_alone(cluster):
     """Empties the tier. Returns the settings that make its first origin a member again."""
     as_member = {key: cluster.origin.settings[key] for key in ("catalog", "origins")}
@@ -177,12 +183,21 @@ def test_an_origin_on_another_etcd_waits_until_all_have_moved(make_cluster, appe
     wait_for_head(cluster, head)
 
 
-@pytest.mark.parametrize("has_table", [True, False], ids=["with_an_id", "empty"])
+def seats_of(cluster, flags):
+    origins = listing(cluster, "cluster", "status", flags[0])["origins"]
+    return {origin["address"]: origin for origin in origins}
+
+
+@pytest.mark.parametrize("has_table", [True, False], ids=["theirs_has_an_id", "theirs_is_empty"])
+@pytest.mark.parametrize("has_id", [True, False], ids=["ours_has_an_id", "ours_is_empty"])
 def test_a_tier_takes_no_stranger_at_a_dead_members_address_for_that_member(
-    make_tier, tmp_path, has_table
+    make_tier, tmp_path, has_id, has_table
 ):
     cluster, ticks = make_tier(4)
-    wait_for_head(cluster, ticks.append())
+    if has_id:
+        wait_for_head(cluster, ticks.append())
+    else:
+        wait_until_empty_tier_vouches(cluster, cluster.origins)
     stranger, *members = cluster.origins
     for origin in cluster.origins:
         origin.kill()
@@ -196,19 +211,69 @@ def test_a_tier_takes_no_stranger_at_a_dead_members_address_for_that_member(
     start_all(members)  # Each asks every member for its ledger as it starts.
     ours = [f"--origins={','.join(origin.address for origin in members)}"]
 
-    def seats(flags):
-        origins = listing(cluster, "cluster", "status", flags[0])["origins"]
-        return {origin["address"]: origin for origin in origins}
-
     def tables(flags):
         return [table["table"] for table in listing(cluster, "tables", *flags)]
 
+    assert "belongs to another tier" in seats_of(cluster, ours)[stranger.address]["problem"]
     ticks.append(flags=ours)
-    assert "belongs to another tier" in seats(ours)[stranger.address]["problem"]
-    assert list(seats(theirs)) == [stranger.address]
+    assert "belongs to another tier" in seats_of(cluster, ours)[stranger.address]["problem"]
+    assert list(seats_of(cluster, theirs)) == [stranger.address]
     assert (tables(ours), tables(theirs)) == (["ticks"], ["other"] if has_table else [])
     cluster.run("cluster", "forget", stranger.address, *ours)
-    assert set(seats(ours)) == {origin.address for origin in members}
+    assert set(seats_of(cluster, ours)) == {origin.address for origin in members}
+
+
+def test_empty_tiers_that_trade_machines_stay_apart(make_tier, tmp_path):
+    """Each tier still lists the machine that it has lost, so each knows the other's caller."""
+    cluster, _ = make_tier(6)
+    for node in cluster.origins + cluster.catalogs:
+        node.destroy()
+    start_all(cluster.catalogs)
+    first, second = cluster.origins[:3], cluster.origins[3:6]
+    catalogs = [cluster.origin.settings["catalog"]]
+    catalogs.append([start_another_etcd(cluster, tmp_path / "etcd").address])
+
+    def place(origins, catalog, seeds):
+        for origin in origins:
+            origin.destroy()
+            origin.configure(catalog=catalog, origins=[seed.address for seed in seeds])
+        start_all(origins)
+        wait_until_empty_tier_vouches(cluster, origins)
+
+    place(first, catalogs[0], first)
+    place(second, catalogs[1], second)
+    place(first[:1], catalogs[1], second[1:])
+    place(second[:1], catalogs[0], first[1:])
+    for origin in first + second:
+        origin.kill()
+    start_all(first + second)  # Each asks every member for its ledger as it starts.
+    wait_until_empty_tier_vouches(cluster, first + second)
+    for own, other in ((first, second), (second, first)):
+        seats = seats_of(cluster, [f"--origins={own[1].address}"])
+        assert set(seats) == {origin.address for origin in [*own, other[0]]}
+        assert "belongs to another tier" in seats[own[0].address]["problem"]
+
+
+def test_a_rebuilt_site_takes_back_the_origins_that_were_added_later(make_tier):
+    """The first origins' configs list only each other, and they begin a new tier without an id."""
+    cluster, ticks = make_tier(3)
+    first = list(cluster.origins)
+    later = [add_origin(cluster, f"later-{number}") for number in range(3)]
+    wait_until(lambda: len(tier_status(cluster)) == 6, "the joins")
+    head = ticks.append()
+    wait_for_head(cluster, head)
+    for origin in later:
+        origin.stop()
+    for origin in first:
+        origin.destroy()
+    replace_catalog(cluster)
+    start_all(first)
+    wait_until_empty_tier_vouches(cluster, first)
+    start_all(later)
+    wait_until(
+        lambda: {ask_head(cluster, origin) for origin in cluster.origins} == {head},
+        "all origins to vouch for the head",
+    )
 
 
 @pytest.mark.parametrize(("size", "readmitted"), [(3, False), (4, False), (3, True)])
