@@ -214,12 +214,14 @@ def test_a_tier_takes_no_stranger_at_a_dead_members_address_for_that_member(
     def tables(flags):
         return [table["table"] for table in listing(cluster, "tables", *flags)]
 
-    assert "belongs to another tier" in seats_of(cluster, ours)[stranger.address]["problem"]
-    ticks.append(flags=ours)
+    if has_id:  # A tier that has never committed may have to wait for any member that is down.
+        ticks.append(flags=ours)
+        assert tables(ours) == ["ticks"]
     assert "belongs to another tier" in seats_of(cluster, ours)[stranger.address]["problem"]
     assert list(seats_of(cluster, theirs)) == [stranger.address]
-    assert (tables(ours), tables(theirs)) == (["ticks"], ["other"] if has_table else [])
     cluster.run("cluster", "forget", stranger.address, *ours)
+    ticks.append(flags=ours)
+    assert (tables(ours), tables(theirs)) == (["ticks"], ["other"] if has_table else [])
     assert set(seats_of(cluster, ours)) == {origin.address for origin in members}
 
 
