@@ -1,6 +1,7 @@
 """The calls that a host answers."""
 
 import codecs
+import math
 import os
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -59,6 +60,7 @@ class Host(Queries):
         time_zone: str | None = None,
         fetch_limit: int | str | None = None,
         timeout: float | None = None,
+        interval: float | None = None,
     ) -> Subscription:
         """Yields the query's answer, and again when its tables change. A slow reader skips some.
 
@@ -69,10 +71,13 @@ class Host(Queries):
                 which none is skipped. If it reads several tables, give the name of one.
             after: An update's `token`, or a result, to go on from. The default is the present.
             timeout: The iterator ends once about so many seconds pass with no new version.
+            interval: The least seconds from one update to the next. The default is 0.25.
 
         Raises:
             Stale: The version to go on from has expired.
         """
+        if interval is not None and not 0 <= interval < math.inf:
+            raise ValueError(f"interval must be a number of seconds from 0 up, not {interval!r}")
         params, at, tables = self._repeatable(params, at, tables)
 
         def ask(call: str, keys: Json, read: Callable[[Reply], Any]) -> Any:
@@ -88,7 +93,7 @@ class Host(Queries):
             "after": after,
             "new_rows_of" if isinstance(new_rows, str) else "new_rows": new_rows,
         }
-        return Subscription(self.socket, ask, options, timeout)
+        return Subscription(self.socket, ask, options, timeout, interval)
 
     def follow(self, query: str, *, name: str | None = None, time_zone: str | None = None) -> str:
         """Has the host fetch what `query` needs of each new version. Returns its name."""

@@ -60,12 +60,16 @@ class Subscription:
         token: That of the last update, or the one that it started after, if any.
     """
 
-    def __init__(self, socket: Path, ask: Ask, options: Json, timeout: float | None) -> None:
+    def __init__(
+        self, socket: Path, ask: Ask, options: Json, timeout: float | None, interval: float | None
+    ) -> None:
         opened = ask("subscribe", options, Reply.finish)
         self._socket = socket
         self._ask = ask
         self._timeout = math.inf if timeout is None else timeout
         self._next: Json = opened["next"]
+        if interval is not None:
+            self._next["interval_ms"] = math.ceil(interval * 1000)
         self._passing: list[str] = opened["passing_reasons"]
         self.token: str | None = self._next["after"] or None
 

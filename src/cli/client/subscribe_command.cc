@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iostream>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -25,6 +26,7 @@ struct SubscribeArguments {
   std::string after;
   std::string format = "table";
   uint64_t count = 0;
+  std::optional<Duration> interval;
 };
 
 // What is written around the answers of one update.
@@ -130,6 +132,7 @@ Status RunSubscribe(const SubscribeArguments& arguments) {
   LACUNA_ASSIGN(const Json opened, arguments.link.Call("subscribe", std::move(opening)));
   Patience patience(opened.at("passing_reasons"));
   Json next = opened.at("next");
+  if (arguments.interval) next["interval_ms"] = *arguments.interval / std::chrono::milliseconds(1);
   for (uint64_t printed = 0; arguments.count == 0 || printed < arguments.count;) {
     const Result<Json> reply = arguments.link.Call("next", next);
     if (!reply.ok()) {
@@ -174,6 +177,9 @@ void AddSubscribeCommand(CLI::App& app) {
                   "How to write each update; json has one on each line (default: table)")
       ->check(CLI::IsMember({"table", "json"}));
   command.add_option("--count", arguments->count, "Stop after this many updates (default: never)");
+  DurationOption(
+      command, "--interval", [arguments](Duration given) { arguments->interval = given; },
+      "The least time from one update to the next (default: 0.25s)");
   arguments->link.AddSettings(command);
 }
 

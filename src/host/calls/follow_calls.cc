@@ -16,6 +16,7 @@ namespace {
 
 constexpr uint64_t kWatchSecondsDefault = 20;
 constexpr uint64_t kWatchSecondsMax = 60;
+constexpr uint64_t kIntervalMsMax = 366 * 24 * 3'600'000ULL;  // It keeps deadlines in range.
 constexpr Duration kWatchRetryPause = std::chrono::seconds(1);
 
 // Of the memory for requests. The follower keeps several copies of each statement.
@@ -59,6 +60,12 @@ Result<std::shared_ptr<void>> CountWatcher() {
 Deadline EndOfWait(Request& request) {
   return After(std::chrono::seconds(
       std::min(request.Count("wait_seconds", kWatchSecondsDefault), kWatchSecondsMax)));
+}
+
+Duration IntervalOf(Request& request) {
+  const uint64_t usual_ms = kUsualUpdateInterval / std::chrono::milliseconds(1);
+  return std::chrono::milliseconds(
+      std::min(request.Count("interval_ms", usual_ms), kIntervalMsMax));
 }
 
 // A subscription's token is those of its tables, with spaces between.
@@ -186,10 +193,12 @@ Status NextUpdate(const Call& call) {
       .uses = call.request.Text("uses"),
       .edition = call.request.Text("edition"),
       .fetch_limit_bytes = call.request.Size("fetch_limit", call.parts.fetch_limit_bytes)};
+  subscription.interval = IntervalOf(call.request);
   LACUNA_ASSIGN(subscription.after, SplitTokens(call.request.Text("after")));
   const Deadline deadline = EndOfWait(call.request);
   LACUNA_TRY(call.request.Check());
-  const auto& [tables, after, new_rows_of, uses, edition, fetch_limit_bytes] = subscription;
+  const auto& [tables, after, new_rows_of, uses, edition, fetch_limit_bytes, interval] =
+      subscription;
   const bool in_step =
       after.empty() || std::ranges::equal(after, tables, {}, &format::Token::table);
   if (tables.empty() || !in_step ||

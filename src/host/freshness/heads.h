@@ -41,6 +41,7 @@ class Heads {
   net::Tier& tier() const { return tier_; }
   mirror::Mirror& mirror() const { return mirror_; }
   BriefAsks& brief_asks() { return brief_asks_; }
+  Heard& heard() { return heard_; }
   const Heard& heard() const { return heard_; }
   Inquiries& inquiries() { return inquiries_; }
   Resolver& resolver() { return resolver_; }

@@ -8,6 +8,7 @@ namespace lacuna::host {
 namespace {
 
 constexpr size_t kMeaningsMax = 10'000;
+constexpr size_t kUpdatesMax = 32;  // Of one table.
 
 }  // namespace
 
@@ -64,6 +65,24 @@ std::optional<format::Token> Heard::NewestKnown(const std::string& table) const 
   const auto heard = tables_.find(table);
   if (heard == tables_.end() || !heard->second.named) return newest;
   return newest && newest->number >= heard->second.named->number ? newest : heard->second.named;
+}
+
+void Heard::NoteUpdate(const format::Token& head, Deadline asked) {
+  const MutexLock lock(mutex_);
+  auto& updates = tables_[head.table].updates;
+  if (std::ranges::count(updates, head.root, &std::pair<Digest, Deadline>::first) > 0) return;
+  if (updates.size() == kUpdatesMax) updates.pop_front();
+  updates.emplace_back(head.root, asked);
+}
+
+std::optional<Deadline> Heard::UpdateAskedAt(const format::Token& head) const {
+  const MutexLock lock(mutex_);
+  const auto heard = tables_.find(head.table);
+  if (heard == tables_.end()) return std::nullopt;
+  for (const auto& [root, asked] : heard->second.updates) {
+    if (root == head.root) return asked;
+  }
+  return std::nullopt;
 }
 
 std::optional<format::Token> Heard::Meaning(const std::string& name) const {

@@ -2,6 +2,7 @@
 // anything: it serves guesses, listings and the offers that go with a refusal.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -40,6 +41,12 @@ class Heard {
   // The newest version that was confirmed or named.
   std::optional<format::Token> NewestKnown(const std::string& table) const;
 
+  // A subscription has been given this version, by a head check that began at `asked`. Of several
+  // calls for one version, the first counts.
+  void NoteUpdate(const format::Token& head, Deadline asked);
+  // That time, if the version is among the table's last few updates.
+  std::optional<Deadline> UpdateAskedAt(const format::Token& head) const;
+
   // What TABLE@TAG or TABLE@TIME last meant.
   std::optional<format::Token> Meaning(const std::string& name) const;
   void NoteMeaning(const std::string& name, const std::optional<format::Token>& version);
@@ -55,6 +62,7 @@ class Heard {
     Duration confirmed_at{};
     std::optional<format::Token> named;
     std::optional<format::Token> numbered;
+    std::deque<std::pair<Digest, Deadline>> updates;  // By root, oldest first.
   };
 
   const mirror::Floor& floor_;

@@ -9,6 +9,9 @@ namespace lacuna::host {
 namespace {
 
 constexpr size_t kVersionsAskedAtOnceMax = 64;
+// A version that was the latest so recently is not checked for expiry before a fetch. If its files
+// have been freed all the same, Diagnose() says that it has expired.
+constexpr Duration kUpdateStaysServedFor = std::chrono::seconds(1);
 
 // Which failure is the query's. "Missing" says that the versions are acceptable, so it yields to
 // any other.
@@ -191,6 +194,8 @@ Status Versions::CheckMayFetch(const std::string& table) {
   const MutexLock lock(mutex_);
   for (const auto& [key, pinned] : pinned_) {
     if (pinned.token.table != table || moment_.contains(key)) continue;
+    const std::optional<Deadline> vouched = heads_.heard().UpdateAskedAt(pinned.token);
+    if (vouched && Clock::now() < *vouched + kUpdateStaysServedFor) continue;
     if (checked_for_expiry_.insert(key).second) {
       LACUNA_TRY(heads_.inquiries().CheckStillServed(pinned.token, stop_));
     }

@@ -133,9 +133,11 @@ Result<bool> ComparisonShowsLoss(const Parts& parts, const Subscription& subscri
 
 Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
                           const Asker& asker) {
-  const auto& [tables, after, new_rows_of, uses, edition, fetch_limit_bytes] = subscription;
+  const auto& [tables, after, new_rows_of, uses, edition, fetch_limit_bytes, interval] =
+      subscription;
   const std::stop_token& stop = asker.stop;
   const std::vector<std::string> no_columns;
+  const Deadline asked = Clock::now();
   LACUNA_ASSIGN(const std::vector<Pinned> heads,
                 parts.heads.PinLatest(tables, {After(kConfirmTimeout), stop}, &no_columns, after));
   Update update;
@@ -145,6 +147,7 @@ Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
   LACUNA_TRY(parts.heads.releases().NoteStart(heads, stop));
   for (size_t i = 0; i < heads.size(); ++i) {
     update.versions.push_back(heads[i].token);
+    parts.heads.heard().NoteUpdate(heads[i].token, asked);
     const bool counts = !after.empty() && (new_rows_of.empty() || new_rows_of == tables[i]);
     if (!counts || update.correction) continue;
     LACUNA_ASSIGN(const Loss loss, FindLoss(parts, after[i], heads[i], stop));
@@ -154,6 +157,16 @@ Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
                   ComparisonShowsLoss(parts, subscription, after[i], heads[i].token, asker));
   }
   return update;
+}
+
+// A subscription that comes from another host, or has been slow, is due at once.
+Deadline NextUpdateDue(const Heard& heard, const Subscription& subscription) {
+  Deadline due = Deadline::min();
+  for (const format::Token& token : subscription.after) {
+    if (const auto asked = heard.UpdateAskedAt(token))
+      due = std::max(due, *asked + subscription.interval);
+  }
+  return due;
 }
 
 bool MayPass(const Error& error) {
@@ -196,6 +209,12 @@ Result<Subscription> OpenSubscription(const Parts& parts, const QuerySpec& spec,
 Result<Update> AwaitUpdate(const Parts& parts, const Subscription& subscription, Deadline deadline,
                            const Asker& asker) {
   const std::stop_token& stop = asker.stop;
+  if (const Deadline due = NextUpdateDue(parts.heads.heard(), subscription); due > Clock::now()) {
+    // A call that does not wait still looks, unless the user has asked for a long interval.
+    const Deadline latest = std::max(deadline, After(kUsualUpdateInterval));
+    SleepFor(std::min(due, latest) - Clock::now(), stop);
+    if (due > latest) return Update();
+  }
   while (true) {
     // A notice only says when to ask.
     follow::Notices::HeadsByTable noticed;

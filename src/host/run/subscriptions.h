@@ -14,6 +14,9 @@
 
 namespace lacuna::host {
 
+// Each update costs a head check and a query, however few rows it has.
+inline constexpr Duration kUsualUpdateInterval = std::chrono::milliseconds(250);
+
 struct Subscription {
   std::vector<std::string> tables;   // that its SQL reads at their latest
   std::vector<format::Token> after;  // One for each of those, or none before the first answer.
@@ -21,6 +24,7 @@ struct Subscription {
   std::string uses;     // The names of the views and macros that it may use, with spaces between.
   std::string edition;  // A hash of what those were at the last update.
   std::optional<uint64_t> fetch_limit_bytes;
+  Duration interval = kUsualUpdateInterval;  // The least time from one update to the next.
 };
 
 struct SubscriptionOptions {

@@ -127,10 +127,6 @@ class HttpClient::Impl {
   Task<Status> ConnectAhead(const Address& address, const CallOptions& options) {
     const Credentials own = OwnCredentials();
     LACUNA_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await Connect(address, options));
-    {
-      const MutexLock lock(mutex_);
-      connected_ahead_.insert(address);
-    }
     KeepIdle(address, std::move(stream), own);
     co_return Status();
   }
@@ -247,18 +243,20 @@ class HttpClient::Impl {
     }
     idle_.push_front({address, std::move(stream), std::move(opened_with),
                       Sooner(Deadline::max(), options_.idle_timeout)});
-    while (!idle_.empty() &&
-           (idle_.size() > options_.idle_connections_max + connected_ahead_.size() ||
-            Clock::now() >= idle_.back().expires)) {
-      idle_.pop_back();
-    }
+    while (!idle_.empty() && Clock::now() >= idle_.back().expires) idle_.pop_back();
+    if (idle_.size() <= options_.idle_connections_max) return;
+    std::set<Address> servers;
+    size_t counted = 0;
+    std::erase_if(idle_, [&](const Idle& idle) {
+      if (options_.keeps_one_to_each && servers.insert(idle.address).second) return false;
+      return ++counted > options_.idle_connections_max;
+    });
   }
 
   const ClientOptions options_;
   std::atomic<bool> dialled_ = false;
   mutable Mutex mutex_;
   std::list<Idle> idle_ LACUNA_GUARDED_BY(mutex_);  // Most recently used first.
-  std::set<Address> connected_ahead_ LACUNA_GUARDED_BY(mutex_);
   Duration round_trip_ LACUNA_GUARDED_BY(mutex_){};
   Deadline round_trip_expires_ LACUNA_GUARDED_BY(mutex_);
 };

@@ -18,6 +18,9 @@ struct ClientOptions {
   Role server_role = Role::kOrigin;  // Any other server is kDenied. etcd is Role::kCatalog.
   // The pool closes the least recently used connections past this many, over all servers.
   size_t idle_connections_max = 64;
+  // Beyond that limit, it keeps one connection to each server. A client of 48 origins would
+  // otherwise begin most of its requests with a handshake.
+  bool keeps_one_to_each = false;
   std::chrono::milliseconds idle_timeout = std::chrono::minutes(5);
   // Connect once, on the first call, and never again: when that connection is lost or busy, a call
   // fails with kUnavailable, unsent. For a caller that must notice a server's restart.
@@ -47,8 +50,7 @@ class HttpClient {
   Task<Status> AsyncCall(Address address, Request request, ResponseSink sink,
                          CallOptions options = {});
 
-  // Puts a new connection in the pool, which from now on keeps one more than it otherwise would
-  // for each address that was given here.
+  // Puts a new connection in the pool.
   Task<Status> ConnectAhead(Address address, CallOptions options = {});
   // Whether a call to `address` could skip the handshake.
   bool HasIdleConnection(const Address& address) const;

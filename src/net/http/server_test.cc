@@ -228,6 +228,17 @@ TEST_F(TlsHttpTest, ReusesAConnectionAndSurvivesARestart) {
   EXPECT_OK(client.Call(address, {}));
 }
 
+TEST_F(TlsHttpTest, MayKeepAConnectionToEachServerBeyondItsLimit) {
+  const std::unique_ptr<HttpServer> other = *HttpServer::Start(options_, Echo);
+  for (const bool keeps : {false, true}) {
+    HttpClient client({.tls = host_, .idle_connections_max = 1, .keeps_one_to_each = keeps});
+    ASSERT_OK(client.Call(AddressOf(*server_), {}));
+    ASSERT_OK(client.Call(AddressOf(*other), {}));
+    EXPECT_EQ(client.HasIdleConnection(AddressOf(*server_)), keeps);
+    EXPECT_TRUE(client.HasIdleConnection(AddressOf(*other)));
+  }
+}
+
 TEST_F(TlsHttpTest, SingleConnectionClientNeverReconnects) {
   HttpClient client({.tls = host_, .single_connection = true});
   options_.listen = AddressOf(*server_);

@@ -58,7 +58,8 @@ Origins::Origins(TierOptions options)
     : options_(std::move(options)),
       client_({.tls = options_.tls,
                .server_role = Role::kOrigin,
-               .idle_connections_max = options_.idle_connections_max}) {
+               .idle_connections_max = options_.idle_connections_max,
+               .keeps_one_to_each = true}) {
   LACUNA_CHECK(options_.tls != nullptr);
 }
 

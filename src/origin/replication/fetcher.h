@@ -39,11 +39,12 @@ class Fetcher {
   // the trouble may be this origin's own link, and another origin must be asked.
   Error UnlessCutOff(Error missing);
 
+  // The other origins that are up: the well before the sick, and first an owner at this site.
+  std::vector<std::string> Sources(const BlobId& blob) const;
+
  private:
   using Damaged = std::vector<std::unique_ptr<BlobStore::Upload>>;  // Whole copies of one file.
 
-  // The other origins that are up: the well before the sick, and first an owner at this site.
-  std::vector<std::string> Sources(const BlobId& blob) const;
   std::map<Digest, std::string> RemoteMetadata(const std::string& table, BlobKind kind,
                                                std::span<const Digest> ids);
   Result<size_t> PullPages(const std::string& table, std::span<const Digest> ids,

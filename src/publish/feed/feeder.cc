@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "format/columns/widening.h"
 #include "format/live.h"
+#include "net/channel_stage.h"
 #include "publish/columns/passed_names.h"
 #include "publish/command/append.h"
 #include "publish/command/new_zones.h"
@@ -221,7 +222,10 @@ Result<std::optional<net::Version>> Feeder::Send(const ChannelStep& step, const 
   Result<net::AppendReply> reply =
       table_.tier().Append({has_later ? version_->token : head.version.token, step.to.stamp, "",
                             std::move(change), /*shares=*/true});
-  if (reply.ok()) return std::move(reply->version);
+  if (reply.ok()) {
+    table_.tier().SetStage(table_.name(), net::NewChannelStage());  // The commit ended the last.
+    return std::move(reply->version);
+  }
   if (reply.error().reason == Reason::kHeadMoved) return std::nullopt;
   return reply.error();
 }

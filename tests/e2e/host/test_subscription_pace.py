@@ -1,0 +1,53 @@
+"""How often a subscription gives updates, and what each asks of the origins."""
+
+import json
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import lacuna
+from support.hosts import SUM, numbers, publish, relay_for
+
+
+def test_an_update_waits_for_the_interval_and_then_covers_all_that_came(make_cluster):
+    cluster = make_cluster(clock=True)
+    publish(cluster, numbers(1))
+    updates = lacuna.connect(cluster.host.config).subscribe(SUM, timeout=0, interval=3600)
+    next(updates).to_arrow()
+    tokens = [publish(cluster, numbers(1, start=10_000 * version)) for version in (1, 2)]
+    assert list(updates) == []
+    cluster.host.controls.advance(3600)
+    assert next(updates).token == tokens[-1]
+
+
+def test_by_default_updates_are_a_quarter_of_a_second_apart(make_cluster):
+    cluster = make_cluster(clock=True)
+    publish(cluster, numbers(1))
+    host = lacuna.connect(cluster.host.config)
+    paced, unpaced = host.subscribe(SUM), host.subscribe(SUM, interval=0)
+    with ThreadPoolExecutor() as pool, cluster.host.controls.clock_at(0):
+        for updates in (paced, unpaced):
+            next(updates).to_arrow()
+        waiting = pool.submit(next, paced)
+        second = publish(cluster, numbers(1, start=10_000))
+        assert next(unpaced).token == second
+        third = publish(cluster, numbers(1, start=20_000))
+        cluster.host.controls.advance(0.25)
+        assert waiting.result().token == third
+
+
+def test_the_interval_is_checked(cluster):
+    token = publish(cluster, numbers(1))
+    with pytest.raises(ValueError, match="interval"):
+        lacuna.connect(cluster.host.config).subscribe(SUM, interval=-1)
+    done = cluster.host.run("subscribe", SUM, "--interval=0.5s", "--count=1", "--format=json")
+    assert json.loads(done.stdout)["token"] == token
+
+
+def test_an_update_does_not_ask_whether_its_new_version_has_expired(make_cluster):
+    cluster = make_cluster(clock=True, follow=False)
+    publish(cluster, numbers(1))
+    with relay_for(cluster) as relay, cluster.host.controls.clock_at(0):
+        update = next(lacuna.connect(cluster.host.config).subscribe(SUM))
+        update.to_arrow()
+        assert "ranges" in relay.calls and "history" not in relay.calls
