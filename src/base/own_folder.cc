@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "base/working_name.h"
 
 namespace lacuna {
 
@@ -36,16 +37,15 @@ Status CheckFolderIsOwnOrFree(FileSystem& file_system, const Path& folder,
 }
 
 bool IsWorkingName(std::string_view name) {
-  constexpr size_t kHexDigits = 16;
-  const char* const digits = name.size() == kHexDigits ? "0123456789abcdef" : "0123456789";
-  return !name.empty() && name.find_first_not_of(digits) == std::string_view::npos;
+  return name.starts_with(kWorkingNamePrefix) && name.size() > kWorkingNamePrefix.size() &&
+         name.find_first_not_of("0123456789", kWorkingNamePrefix.size()) == std::string_view::npos;
 }
 
 Status RemoveWorkingFiles(const Path& folder) {
+  const Result<std::vector<std::string>> names = PosixFileSystem().List(folder);
+  if (!names) return names.error().code == Code::kNotFound ? Status() : names.status();
   std::error_code error;
-  if (!is_directory(symlink_status(folder, error))) return PosixFileSystem().Remove(folder);
-  LACUNA_ASSIGN(const std::vector<std::string> names, PosixFileSystem().List(folder));
-  for (const std::string& name : names) {
+  for (const std::string& name : *names) {
     if (IsWorkingName(name)) std::filesystem::remove_all(folder / name, error);
     if (error) return SystemError(error.value(), "remove", folder / name);
   }

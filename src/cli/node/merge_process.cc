@@ -5,6 +5,7 @@
 
 #include "base/own_folder.h"
 #include "base/parallel.h"
+#include "base/working_name.h"
 #include "cli/cluster/child.h"
 
 namespace lacuna::cli {
@@ -35,7 +36,7 @@ origin::MergerStarter MergeInChildren(ConnectionSettings connection, Path folder
       [connection = std::move(connection), folder = std::move(folder), started = uint64_t{0}](
           const origin::MergeOrder& order) mutable -> Result<std::unique_ptr<origin::LiveMerger>> {
         if (started == 0) std::ignore = RemoveWorkingFiles(folder);  // What a crash has left.
-        const Path own = folder / std::to_string(++started);
+        const Path own = folder / WorkingName(++started);
         LACUNA_TRY(PosixFileSystem().MakeDirectories(own));
         const std::vector<std::string> argv = {
             kThisProgram,

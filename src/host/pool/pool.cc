@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/parallel.h"
+#include "base/working_name.h"
 #include "host/worker/grant.h"
 #include "net/transport/link_queue.h"
 
@@ -129,7 +130,7 @@ Result<WorkerPool::Loan> WorkerPool::Take(Turn turn, uid_t user, const std::stop
   ++usage_.workers_started;
   auto worker = std::make_shared<Worker>();
   worker->process = *std::move(process);
-  worker->folder = settings_.engine.spill_folder / std::to_string(worker->process->pid());
+  worker->folder = settings_.engine.spill_folder / WorkingName(worker->process->pid());
   worker->user = user;
   return LendLocked(std::move(worker), turn);
 }

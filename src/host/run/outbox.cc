@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/temporary.h"
 #include "base/text.h"
 #include "host/pool/pool.h"
 #include "host/run/board.h"
@@ -227,10 +228,10 @@ Status Outbox::RelieveLocked(Duration stalled_for) {
 
 bool Outbox::OpenSpoolLocked() {
   if (spool_) return true;
-  const Path path = parts_.workers.settings().engine.spill_folder / HexEncode(RandomBytes(8));
-  if (!PosixFileSystem().MakeDirectories(path.parent_path()).ok()) return false;
-  auto opened = PosixFileSystem().Open(path, OpenMode::kReplace);
-  if (!opened.ok() || !PosixFileSystem().Remove(path).ok()) return false;
+  const Path& folder = parts_.workers.settings().engine.spill_folder;
+  if (!PosixFileSystem().MakeDirectories(folder).ok()) return false;
+  auto opened = OpenTemporary(folder);
+  if (!opened.ok()) return false;
   spool_ = *std::move(opened);
   return true;
 }

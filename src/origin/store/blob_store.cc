@@ -8,6 +8,7 @@
 #include "base/own_folder.h"
 #include "base/parallel.h"
 #include "base/text.h"
+#include "base/working_name.h"
 #include "format/file_check.h"
 #include "format/token.h"
 #include "format/tree/page.h"
@@ -180,9 +181,7 @@ Path BlobStore::PathOf(const std::string& table, const BlobId& blob, Form form) 
          (form == Form::kStub ? NameOfStub(blob.digest) : NameOf(blob));
 }
 
-Path BlobStore::NewUploadPath() {
-  return folder_ / kUploadsFolder / std::to_string(++uploads_begun_);
-}
+Path BlobStore::NewUploadPath() { return folder_ / kUploadsFolder / WorkingName(++uploads_begun_); }
 
 Result<uint64_t> BlobStore::FreeBytes() {
   LACUNA_ASSIGN(const DiskSpace space, file_system_.Space(folder_));

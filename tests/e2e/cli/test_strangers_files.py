@@ -50,7 +50,8 @@ def test_nodes_share_a_folder_with_files_under_other_names(cluster, append):
 def test_a_restart_removes_a_nodes_working_files_and_no_others(cluster, tmp_path):
     for node, folder in ((cluster.origin, "uploads"), (cluster.host, "spill")):
         node.kill()
-        leftover, mine = plant(node.data / folder / "17"), plant(node.data / folder / "a.parquet")
+        leftover = plant(node.data / folder / "lacuna-scratch-17")
+        mine = plant(node.data / folder / "a.parquet")
         node.start()
         assert mine.exists() and not leftover.exists()
     cluster.host.kill()
@@ -58,7 +59,7 @@ def test_a_restart_removes_a_nodes_working_files_and_no_others(cluster, tmp_path
     (cluster.host.data / "spill").rename(tmp_path / "away")
     (cluster.host.data / "spill").symlink_to(elsewhere.parent)
     cluster.host.start()
-    assert elsewhere.exists()
+    assert elsewhere.exists() and (cluster.host.data / "spill").is_symlink()
 
 
 @pytest.mark.parametrize("name", ["cluster.json", "publisher/key.pem", "host-0/data/spill/1"])
@@ -80,11 +81,21 @@ def test_a_new_disk_may_be_mounted_at_a_folder_of_a_node(cluster, append):
     assert values(cluster, "t") == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a host takes over an empty spill/")
-def test_a_node_deletes_nothing_from_an_empty_folder_that_it_found(cluster):
-    cluster.host.destroy()
-    (cluster.host.data / "spill").mkdir(parents=True)
-    cluster.host.start()
-    mine = plant(cluster.host.data / "spill/20270110/a.parquet")
+@pytest.mark.parametrize("found_empty", [True, False])
+def test_a_node_deletes_no_entry_whose_name_is_a_number(cluster, append, found_empty):
+    folders = [cluster.host.data / "spill"]
+    folders += [cluster.origin.data / name for name in ("uploads", "merging")]
+    if found_empty:
+        cluster.host.destroy()
+        cluster.origin.destroy()
+        for folder in folders:
+            folder.mkdir(parents=True)
+        cluster.origin.start()
+        cluster.host.start()
+    names = ("1", "2/a.parquet", "20270110/a.parquet", "0123456789abcdef", "lacuna-scratch-1.bak")
+    planted = [plant(folder / name) for folder in folders for name in names]
+    cluster.origin.restart()
     cluster.host.restart()
-    assert mine.exists()
+    append(cluster, "t", 1)
+    assert values(cluster, "t") == [1]
+    assert {path.read_text() for path in planted} == {"mine"}

@@ -38,7 +38,7 @@ def test_a_query_whose_spilled_rows_are_damaged_runs_again(make_cluster):
         spilled = lambda: list((host.data / "spill").glob("*/*/*"))  # noqa: E731
         wait_until(lambda: used_bytes(spilled()) > 4_000_000, "the spill")
         for path in spilled():
-            worker = int(path.parents[1].name)
+            worker = int(path.parents[1].name.removeprefix("lacuna-scratch-"))
             os.kill(worker, signal.SIGSTOP)
             with path.open("r+b", buffering=0) as file:
                 for offset in range(1000, path.stat().st_size, 32_768):
