@@ -28,10 +28,9 @@ A version is committed while most origins' clocks show next month, and the origi
 machines are off for a month, commit with right clocks, and are off for another day. Their disks and clocks are the same in both, since uptime does not
 outlast a restart of the machine. A time in the middle of that month names the new version in the first, and the old one in the second.
 
-Within one boot an origin does see its clock jump against its uptime, so it could refuse every time that a jump has skipped. We decided against
-it. A virtual machine that was paused, and a clock that is set right after a start, make the same jump, and their skipped times are
-sound. Nor would it help across a restart, which is when clocks are most often wrong. Only a jump that is later taken back proves that the dates were
-wrong, and those times are [already refused](../docs/catalog.md#times). So a time means the time on most origins' clocks, which `lacuna log` shows.
+**Avoidable, and fixed.** Within one boot an origin does see its clock jump against its uptime. We first decided against using that, since a
+virtual machine that was paused makes the same jump, and its skipped times are sound. But a refusal is better than a wrong version, so such
+times are [now refused](bugs/origins/jump-that-stood.md). Across a reboot a time means the time on most origins' clocks, which `lacuna log` shows.
 Tokens, numbers and the latest version don't depend on any clock. The test is the last of tests/e2e/origin/test_wrong_clocks.py.
 
 ## A revoked origin

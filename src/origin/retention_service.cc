@@ -474,7 +474,10 @@ Status RetentionService::EndGraces(const std::string& table) {
 
 Status RetentionService::NoteWrongDates(const std::string& table) {
   const History known = ledger_.Of(table);
-  LACUNA_ASSIGN(const TimeSpans spans, MisdatedTimes(known, peers_.NowMs(), peers_.clock().Read()));
+  const auto misdated = [this](const History& history, int64_t now_ms) {
+    return MisdatedTimes(history, now_ms, peers_.clock().Read(), JumpsOfMost(peers_.Clocks()));
+  };
+  LACUNA_ASSIGN(const TimeSpans spans, misdated(known, peers_.NowMs()));
   if (spans == known.state().misdated_times) return {};
   for (int attempt = 0; attempt < kAttemptsMax; ++attempt) {
     LACUNA_ASSIGN(const StoreSession session, catalog_.Begin());
@@ -482,7 +485,7 @@ Status RetentionService::NoteWrongDates(const std::string& table) {
     LACUNA_TRY(CheckOneHistory(history));
     LACUNA_ASSIGN(const TierTime now, peers_.AgreedTime());
     TableState to = history.state();
-    LACUNA_ASSIGN(to.misdated_times, MisdatedTimes(history, now.now_ms, peers_.clock().Read()));
+    LACUNA_ASSIGN(to.misdated_times, misdated(history, now.now_ms));
     if (to == history.state()) return {};
     ++to.retention.revision;  // By one, so that it outranks no decision on what stays.
     LACUNA_ASSIGN(const bool made, Make(session, Change().Set(table, history.state(), to),

@@ -21,5 +21,5 @@ up to a second after the last wrong date. Origins of 0.4.0 can't change a table 
 **Left.** No span is written if the clocks drifted ahead, were ahead from the origins' first start, or stayed ahead for
 longer than their error. In the last case the misdated versions are off by no more than that error.
 
-**Tests.** The last three in tests/e2e/origin/test_wrong_clocks.py. The last is an expected failure, for a date that no
-origin saw put right.
+**Tests.** In tests/e2e/origin/test_wrong_clocks.py. [A later fix](jump-that-stood.md) deals with a jump that no origin saw
+put right.

@@ -76,16 +76,41 @@ Status CheckTimeIsNotLost(const History& history, int64_t time_ms) {
               history.table(), FormatMillis(span->first), FormatMillis(span->second));
 }
 
-Status CheckTimeIsNotMisdated(const History& history, int64_t time_ms) {
-  const auto* const span = SpanWith(history.state().misdated_times, time_ms);
-  if (span == nullptr) return {};
-  return Fail(Code::kStale, Reason::kTimeNotSettled,
-              "the origins' clocks were ahead, so commits to {0} from {1} to {2} bear wrong dates; "
-              "name another time, or a version from `lacuna log {0}`",
-              history.table(), FormatMillis(span->first), FormatMillis(span->second));
+// If a jump was a mistake, each commit since then was made earlier than its date by the jump's
+// size, and a time between the two would name the version before. Returns the table's misdated
+// times together with those.
+Result<TimeSpans> WithTimesInDoubt(const History& history, std::span<const ClockJump> jumps) {
+  // A live table then needs a write only this often.
+  constexpr int64_t kSlackMs = 10'000;
+  TimeSpans spans = history.state().misdated_times;
+  for (const ClockJump& jump : jumps) {
+    LACUNA_ASSIGN(const uint64_t number, NumberAt(history, jump.dated_after_ms));
+    if (number == history.state().head) continue;
+    LACUNA_ASSIGN(const Record before, number > 0 ? history.At(number) : Record());
+    LACUNA_ASSIGN(const Record first, history.At(number + 1));
+    LACUNA_ASSIGN(const Record head, history.At(history.state().head));
+    const int64_t size_ms = jump.to_ms - jump.from_ms;
+    const int64_t from_ms =
+        std::max(before.since_ms(), first.since_ms() - size_ms - kClocksApartMaxMs);
+    const int64_t to_ms =
+        std::min(head.since_ms(), jump.to_ms + std::min(size_ms, kJumpDoubtMaxMs));
+    const auto* const known = SpanWith(spans, from_ms + 1);
+    if (from_ms + 1 >= to_ms || (known != nullptr && known->second >= to_ms)) continue;
+    AddSpan(from_ms, to_ms + kSlackMs, spans);
+  }
+  return spans;
 }
 
-constexpr int64_t kClocksApartMaxMs = 10'000;
+Status CheckTimeIsNotMisdated(const History& history, int64_t time_ms,
+                              std::span<const ClockJump> jumps) {
+  LACUNA_ASSIGN(const TimeSpans spans, WithTimesInDoubt(history, jumps));
+  const auto* const span = SpanWith(spans, time_ms);
+  if (span == nullptr) return {};
+  return Fail(Code::kStale, Reason::kTimeNotSettled,
+              "the origins' clocks jumped ahead, so commits to {0} from {1} to {2} may bear wrong "
+              "dates; name another time, or a version from `lacuna log {0}`",
+              history.table(), FormatMillis(span->first), FormatMillis(span->second));
+}
 
 bool IsDatedAhead(const Record& record, int64_t now_ms) {
   return record.since_ms() - record.lead_ms - kClocksApartMaxMs > now_ms;
@@ -94,7 +119,6 @@ bool IsDatedAhead(const Record& record, int64_t now_ms) {
 // A version whose date has yet to come was made at some earlier time, which may be before any that
 // is asked for.
 Status CheckNextIsNotMisdated(const History& history, uint64_t number, int64_t now_ms) {
-  if (number == history.state().head) return {};
   LACUNA_ASSIGN(const Record next, history.At(number + 1));
   if (!IsDatedAhead(next, now_ms)) return {};
   return Fail(Code::kStale, Reason::kTimeNotSettled,
@@ -142,8 +166,8 @@ std::string StateFor(const Ledger& ledger, const net::Identity& reader, const Hi
 class HeadsReader {
  public:
   HeadsReader(const Ledger& ledger, const net::HeadsRequest& request, const net::Identity& reader,
-              int64_t now_ms)
-      : ledger_(ledger), request_(request), reader_(reader), now_ms_(now_ms) {}
+              int64_t now_ms, std::span<const ClockJump> jumps)
+      : ledger_(ledger), request_(request), reader_(reader), now_ms_(now_ms), jumps_(jumps) {}
 
   Result<net::HeadsReply> Read() {
     if (request_.tag) LACUNA_TRY(FindTag(*request_.tag));
@@ -210,9 +234,10 @@ class HeadsReader {
       LACUNA_TRY(CheckTimeIsNotLost(history, *request_.time_ms));
       LACUNA_ASSIGN(number, NumberAt(history, *request_.time_ms));
       // A time that has yet to come was settled by other clocks, and keeps the answer that it got.
-      if (*request_.time_ms <= now_ms_ + kClocksApartMaxMs) {
+      // A clock that is ahead dates no version too early, so a time that names the head is right.
+      if (*request_.time_ms <= now_ms_ + kClocksApartMaxMs && number < state.head) {
         LACUNA_TRY(CheckNextIsNotMisdated(history, number, now_ms_));
-        LACUNA_TRY(CheckTimeIsNotMisdated(history, *request_.time_ms));
+        LACUNA_TRY(CheckTimeIsNotMisdated(history, *request_.time_ms, jumps_));
       }
       if (number == 0 && asked_for) return BeforeItBegan(history, *request_.time_ms);
     } else if (asked_for) {
@@ -238,6 +263,7 @@ class HeadsReader {
   const net::HeadsRequest& request_;
   const net::Identity& reader_;
   const int64_t now_ms_;
+  const std::span<const ClockJump> jumps_;
   Tag tag_;
 };
 
@@ -273,10 +299,11 @@ net::Tag Describe(const std::string& name, const Tag& tag, const net::Identity& 
   return described;
 }
 
-Result<TimeSpans> MisdatedTimes(const History& history, int64_t now_ms, const ClockReading& clock) {
+Result<TimeSpans> MisdatedTimes(const History& history, int64_t now_ms, const ClockReading& clock,
+                                std::span<const ClockJump> jumps) {
   // Each later commit is dated a millisecond on, so this spares most of them another write.
   constexpr int64_t kSlackMs = 1'000;
-  TimeSpans spans = history.state().misdated_times;
+  LACUNA_ASSIGN(TimeSpans spans, WithTimesInDoubt(history, jumps));
   // If the clock has shown the present before, it may as well be behind now, with every date right.
   const std::optional<int64_t> jumped_ms = clock.SkippedFrom(now_ms);
   if (!jumped_ms || history.state().head == 0) return spans;
@@ -363,11 +390,12 @@ Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
 }
 
 Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
-                                  const net::Identity& reader, int64_t now_ms) {
+                                  const net::Identity& reader, int64_t now_ms,
+                                  std::span<const ClockJump> jumps) {
   if (request.tag && request.time_ms) {
     return Fail(Code::kInvalid, Reason::kBadMessage, "give a time or a tag, not both");
   }
-  return HeadsReader(ledger, request, reader, now_ms).Read();
+  return HeadsReader(ledger, request, reader, now_ms, jumps).Read();
 }
 
 // A dropped table still answers, with versions that say so.

@@ -1,6 +1,7 @@
 // Answers about versions from the ledger. Refresh the catalog first.
 #pragma once
 
+#include <span>
 #include <string>
 
 #include "net/moment_wire.h"
@@ -30,12 +31,16 @@ net::TagList ListTags(const Ledger& ledger, const net::Identity& reader);
 Result<net::HeadReply> ReadHead(const Ledger& ledger, const std::string& table,
                                 const net::HeadRequest& request);
 // The caller has checked the grants for the tables that are named, and that any time is settled.
+// `jumps` are those of most origins' clocks, and matter only if a time is asked for.
 Result<net::HeadsReply> ReadHeads(const Ledger& ledger, const net::HeadsRequest& request,
-                                  const net::Identity& reader, int64_t now_ms);
+                                  const net::Identity& reader, int64_t now_ms,
+                                  std::span<const ClockJump> jumps = {});
 Result<net::HistoryReply> ReadHistory(const Ledger& ledger, const std::string& table,
                                       const net::HistoryRequest& request);
 
-// What TableState::misdated_times should be at the tier's time `now_ms`, by one origin's clock.
-Result<TimeSpans> MisdatedTimes(const History& history, int64_t now_ms, const ClockReading& clock);
+// What TableState::misdated_times should be at the tier's time `now_ms`, by one origin's clock
+// and by the jumps of most.
+Result<TimeSpans> MisdatedTimes(const History& history, int64_t now_ms, const ClockReading& clock,
+                                std::span<const ClockJump> jumps);
 
 }  // namespace lacuna::origin

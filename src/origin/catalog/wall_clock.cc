@@ -43,14 +43,15 @@ ClockReading ClockReading::Later(int64_t by_ms) const {
   return later;
 }
 
-ClockReading ClockReading::Then(int64_t wall_ms, int64_t passed_ms) const {
+ClockReading ClockReading::Then(int64_t wall_ms, int64_t passed_ms, bool measured) const {
   ClockReading then = Later(passed_ms);
   const int64_t size_ms = wall_ms - then.now_ms;
   then.now_ms = wall_ms;
-  if (std::abs(size_ms) >= kStepMinMs) then.steps.push_back({0, size_ms});
+  if (std::abs(size_ms) >= kStepMinMs) then.steps.push_back({0, size_ms, measured});
   if (then.steps.size() > kStepsMax) {
     // This can only lower what LowestIn() gives.
     then.steps[1].size_ms += std::max<int64_t>(then.steps[0].size_ms, 0);
+    then.steps[1].measured = then.steps[1].measured && then.steps[0].size_ms <= 0;
     then.steps.erase(then.steps.begin());
   }
   return then;
@@ -80,6 +81,43 @@ std::optional<int64_t> ClockReading::SkippedFrom(int64_t time_ms) const {
     if (!from_ms && left_ms < time_ms && time_ms < landed_ms) from_ms = left_ms;
   }
   return from_ms;
+}
+
+std::vector<ClockJump> ClockReading::StandingJumps() const {
+  int64_t without_steps_ms = now_ms;
+  for (const ClockStep& step : steps) without_steps_ms -= step.size_ms;
+  std::vector<ClockJump> jumps;
+  int64_t shown_ms = INT64_MIN;
+  for (const ClockStep& step : steps) {
+    const int64_t left_ms = without_steps_ms - step.ago_ms;
+    const int64_t landed_ms = left_ms + step.size_ms;
+    without_steps_ms += step.size_ms;
+    std::erase_if(
+        jumps, [&](const ClockJump& jump) { return landed_ms < jump.to_ms - kClocksApartMaxMs; });
+    // A step that was not measured counts from the last save, and the clock ran on after that.
+    shown_ms = std::max(shown_ms, left_ms + (step.measured ? 0 : kSaveIntervalMs));
+    if (!step.measured || step.size_ms <= kClocksApartMaxMs) continue;
+    jumps.push_back(
+        {left_ms, landed_ms, std::clamp(shown_ms, landed_ms - kClocksApartMaxMs, landed_ms)});
+  }
+  return jumps;
+}
+
+std::vector<ClockJump> JumpsOfMost(std::span<const ClockReading> clocks) {
+  std::vector<std::vector<ClockJump>> of_each;
+  of_each.reserve(clocks.size());
+  for (const ClockReading& clock : clocks) of_each.push_back(clock.StandingJumps());
+  std::vector<ClockJump> of_most;
+  for (const ClockJump& jump : of_each | std::views::join) {
+    const auto is_near = [&](const ClockJump& other) {
+      return other.from_ms < jump.to_ms + kJumpDoubtMaxMs &&
+             jump.from_ms < other.to_ms + kJumpDoubtMaxMs;
+    };
+    const auto jumped = std::ranges::count_if(
+        of_each, [&](const auto& jumps) { return std::ranges::any_of(jumps, is_near); });
+    if (2 * jumped >= std::ssize(of_each)) of_most.push_back(jump);
+  }
+  return of_most;
 }
 
 WallClock::WallClock() : last_(Take()) {}
@@ -113,10 +151,10 @@ Status WallClock::Load(FileSystem& file_system, const Path& path) {
   const MutexLock lock(mutex_);
   last_ = Take();
   // Even under one kernel, a container may have an uptime of its own.
-  int64_t passed_ms =
+  const int64_t passed_ms =
       std::min(last_.uptime_ms - sample->uptime_ms, last_.reading.now_ms - sample->reading.now_ms);
-  if (passed_ms < 0 || last_.boot.empty() || sample->boot != last_.boot) passed_ms = 0;
-  last_.reading = sample->reading.Then(last_.reading.now_ms, passed_ms);
+  const bool measured = passed_ms >= 0 && !last_.boot.empty() && sample->boot == last_.boot;
+  last_.reading = sample->reading.Then(last_.reading.now_ms, measured ? passed_ms : 0, measured);
   return {};
 }
 

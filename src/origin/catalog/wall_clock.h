@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,28 @@ namespace lacuna::origin {
 struct ClockStep {
   int64_t ago_ms = 0;   // In real time.
   int64_t size_ms = 0;  // Negative if the clock went back.
+  // The machine's uptime shows that this time did not pass. Otherwise the step is across a reboot,
+  // and the machine may simply have been off.
+  bool measured = false;
 };
+
+// The times that a clock skipped when it was set forward. It may have been behind before, or be
+// ahead since, and no origin can tell which.
+struct ClockJump {
+  int64_t from_ms = 0;
+  int64_t to_ms = 0;
+  // Whatever has been dated since the jump is dated later than this. It is a little before `to_ms`,
+  // since another origin's clock may have landed lower, unless this clock had shown that time.
+  int64_t dated_after_ms = 0;
+
+  bool operator==(const ClockJump&) const = default;
+};
+
+// Clocks may differ by this much without any being called wrong.
+inline constexpr int64_t kClocksApartMaxMs = 10'000;
+// How long a jump casts doubt on the dates that follow it, unless it is itself shorter. After that
+// the clocks are believed, or one that was rightly set would cost the use of times for good.
+inline constexpr int64_t kJumpDoubtMaxMs = 3'600'000;
 
 struct ClockReading {
   int64_t now_ms = 0;
@@ -27,16 +49,23 @@ struct ClockReading {
   ClockReading Later(int64_t by_ms) const;
   // The reading `wall_ms`, taken when at least `passed_ms` of real time have gone by. Whatever
   // else the clock has advanced counts as a step.
-  ClockReading Then(int64_t wall_ms, int64_t passed_ms) const;
+  ClockReading Then(int64_t wall_ms, int64_t passed_ms, bool measured = true) const;
   // The lowest time that the clock has shown in the last `span_ms` of real time. So whatever it
   // dated then or earlier is at least that old.
   int64_t LowestIn(int64_t span_ms) const;
   // The earliest time from which the clock has jumped forward over `time_ms`, if it has. A jump
   // that only takes it back to where it has been before does not count.
   std::optional<int64_t> SkippedFrom(int64_t time_ms) const;
+  // The measured steps forward of over kClocksApartMaxMs, except those that it has since been set
+  // back into. Oldest first.
+  std::vector<ClockJump> StandingJumps() const;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClockStep, ago_ms, size_ms)
+// The standing jumps that at least half of the clocks made at about the same time, so that they
+// may have moved the median.
+std::vector<ClockJump> JumpsOfMost(std::span<const ClockReading> clocks);
+
+LACUNA_GROWN_JSON(ClockStep, (ago_ms, size_ms), measured)
 LACUNA_GROWN_JSON(ClockReading, (now_ms, steps), age_ms)
 
 // This machine's. Thread-safe. Its uptime measures real time, so all the time across a reboot, or

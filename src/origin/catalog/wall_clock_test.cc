@@ -53,6 +53,23 @@ TEST(ClockReadingTest, AClockThatWasAheadHasSkippedThePresentAndOneThatIsBehindH
   EXPECT_EQ(shown_since.SkippedFrom(102 * kDayMs), std::nullopt);
 }
 
+TEST(ClockReadingTest, AJumpStandsUntilItIsTakenBackAndARebootIsNone) {
+  const ClockReading right{100 * kDayMs};
+  const ClockReading ahead = right.Then(130 * kDayMs, 0);
+  const std::vector<ClockJump> jump = {
+      {100 * kDayMs, 130 * kDayMs, (130 * kDayMs) - kClocksApartMaxMs}};
+  EXPECT_EQ(ahead.Later(kDayMs).StandingJumps(), jump);
+  EXPECT_EQ(ahead.Then(140 * kDayMs, 0, /*measured=*/false).StandingJumps(), jump);
+  EXPECT_TRUE(ahead.Then(101 * kDayMs, kDayMs).StandingJumps().empty());
+  EXPECT_TRUE(right.Then(right.now_ms + kClocksApartMaxMs, 0).StandingJumps().empty());
+
+  EXPECT_TRUE(JumpsOfMost(std::vector{ahead, right, right}).empty());
+  EXPECT_EQ(JumpsOfMost(std::vector{ahead, right, ahead}).size(), 2);
+  EXPECT_EQ(JumpsOfMost(std::vector{ahead, right}), jump);
+  const ClockReading long_ago = ClockReading{kDayMs}.Then(2 * kDayMs, 0).Later(98 * kDayMs);
+  EXPECT_TRUE(JumpsOfMost(std::vector{ahead, right, long_ago}).empty());
+}
+
 TEST(WallClockTest, TimeThatTheUptimeDoesNotShowCountsAsAStep) {
   const ScratchDirectory scratch;
   const Path path = scratch.path() / "clock";

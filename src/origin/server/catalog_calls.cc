@@ -109,8 +109,10 @@ Result<net::HeadsRequest> AdmitHeads(const net::Identity& client, std::string_vi
 
 Result<net::HeadsReply> AnswerHeads(Core& core, const net::Identity& client,
                                     const net::HeadsRequest& request) {
+  const std::vector<ClockJump> jumps =
+      request.time_ms ? JumpsOfMost(core.peers().Clocks()) : std::vector<ClockJump>();
   LACUNA_ASSIGN(net::HeadsReply reply,
-                ReadHeads(core.ledger(), request, client, core.peers().NowMs()));
+                ReadHeads(core.ledger(), request, client, core.peers().NowMs(), jumps));
   reply.membership = core.peers().membership_revision();
   return reply;
 }

@@ -1,6 +1,8 @@
 """A grace or an age must really have passed, whatever the origins' clocks say."""
 
+import json
 import os
+import re
 import time
 
 import pytest
@@ -216,6 +218,11 @@ def named_at(cluster, time_ms):
     return reply["tables"][0]["version"]["token"] if "tables" in reply else reply["message"]
 
 
+def is_on_record(cluster, origin):
+    link = OriginConnection(origin, tls_context(cluster.publisher_config))
+    return "misdated" in str(link.post("/v1/heads", tables=[{"table": "t"}], with_state=True))
+
+
 @pytest.mark.parametrize("origins", [1, 3])
 def test_such_a_time_names_none_after_the_wrong_date_has_passed(make_cluster, append, origins):
     cluster = make_cluster(origins=origins)
@@ -226,12 +233,7 @@ def test_such_a_time_names_none_after_the_wrong_date_has_passed(make_cluster, ap
     restart_with_clock(cluster.origins, "+0d")
     wait_for_head(cluster, head)
     now_ms = int(time.time() * 1000)
-
-    def is_on_record(origin):
-        link = OriginConnection(origin, tls_context(cluster.publisher_config))
-        return "misdated" in str(link.post("/v1/heads", tables=[{"table": "t"}], with_state=True))
-
-    wait_until(lambda: all(map(is_on_record, cluster.origins)), "the wrong date to be seen")
+    wait_until(lambda: all(is_on_record(cluster, o) for o in cluster.origins), "the span's record")
     append(cluster, "other", 1)
     if cluster.catalogs:
         replace_catalog(cluster)
@@ -255,14 +257,131 @@ def test_clocks_that_were_behind_cost_no_time_its_version(cluster, append):
     assert named_at(cluster, between_ms) == first
 
 
-def test_a_time_goes_by_the_origins_clocks_if_none_saw_them_put_right(cluster, append):
-    """They may have been wrong for a month, or the machine may have been paused for a month."""
-    first = append(cluster, "t", 1)
+def run_on_movable_clocks(origins, folder):
+    """Returns a function that sets the clocks of some origins while they run."""
+
+    def set_clocks(moved, to):
+        for origin in moved:
+            (folder / "draft").write_text(to)
+            (folder / "draft").rename(folder / f"{origin.name}.clock")
+
+    set_clocks(origins, "+0")
+    for origin in origins:
+        origin.kill()
+        (origin.data / "clock.json").unlink(missing_ok=True)
+    for origin in origins:
+        clock = {"FAKETIME_TIMESTAMP_FILE": str(folder / f"{origin.name}.clock")}
+        origin.start(env=os.environ | FAKETIME_VARIABLES | clock | {"FAKETIME_NO_CACHE": "1"})
+    return set_clocks
+
+
+def reboot_with_clock(origins, offset):
+    """The origins can't tell how much time has passed, and forget their clocks' steps."""
+    for origin in origins:
+        origin.kill()
+        (origin.data / "clock.json").unlink()
+    restart_with_clock(origins, offset)
+
+
+def commit_until_dated_after(cluster, append, time_ms):
+    """Returns the head and its date. An origin hears of the others' clocks by its pings."""
+
+    def head():
+        return listing(cluster, "log", "t")[0]
+
+    wait_until(
+        lambda: append(cluster, "t", time.monotonic_ns()) and head()["time_ms"] > time_ms,
+        "such a date",
+    )
+    return head()["token"], head()["time_ms"]
+
+
+def settled_name(cluster, time_ms):
+    def is_settled():
+        named = named_at(cluster, time_ms)
+        return TOKEN.fullmatch(named) or "wrong dates" in named
+
+    wait_until(is_settled, "the time to settle")
+    return named_at(cluster, time_ms)
+
+
+TOKEN = re.compile(r"t@\d+-\w+")
+DAY_MS = 86_400_000
+
+
+@pytest.mark.parametrize("origins", [1, 3])
+def test_after_most_clocks_jump_ahead_no_time_names_an_older_version(
+    make_cluster, append, tmp_path, origins
+):
+    cluster = make_cluster(origins=origins)
+    set_clocks = run_on_movable_clocks(cluster.origins, tmp_path)
+    first, first_ms = commit_until_dated_after(cluster, append, 0)
+    set_clocks(cluster.origins[-2:], "+30d")
+    commit_until_dated_after(cluster, append, first_ms + DAY_MS)
+    head, head_ms = commit_until_dated_after(cluster, append, first_ms + DAY_MS)
+    now_ms = int(time.time() * 1000)
+
+    def check_times():
+        for time_ms in (now_ms, now_ms + 15 * DAY_MS, head_ms - 1):
+            assert "may bear wrong dates" in settled_name(cluster, time_ms)
+        assert settled_name(cluster, first_ms) == first
+        assert settled_name(cluster, head_ms) == head
+
+    check_times()
+    wait_until(lambda: all(is_on_record(cluster, o) for o in cluster.origins), "the span's record")
+    reboot_with_clock(cluster.origins, "+31d")
+    wait_for_head(cluster, head)
+    check_times()
+
+
+def test_a_jump_across_a_restart_of_the_origin_is_seen_too(cluster, append):
+    append(cluster, "t", 1)
     restart_with_clock(cluster.origins, "+30d")
     head = append(cluster, "t", 2)
     now_ms = int(time.time() * 1000)
     restart_with_clock(cluster.origins, "+31d")
-    wait_until(lambda: named_at(cluster, now_ms + 31 * 86_400_000) == head, "the time to settle")
+    assert settled_name(cluster, now_ms + 31 * DAY_MS) == head
+    assert "may bear wrong dates" in named_at(cluster, now_ms)
+    assert cluster.host.query("SELECT count(*) FROM t")["versions"] == {"t": head}
+
+
+def test_the_jump_of_one_clock_in_three_costs_no_time_its_version(make_cluster, append, tmp_path):
+    cluster = make_cluster(origins=3)
+    set_clocks = run_on_movable_clocks(cluster.origins, tmp_path)
+    restart_ms = int(time.time() * 1000)
+    for offset in ("-20m", "+0"):
+        set_clocks([cluster.origin], offset)
+        first, first_ms = commit_until_dated_after(cluster, append, restart_ms)
+    _, head_ms = commit_until_dated_after(cluster, append, first_ms + 1)
+    assert settled_name(cluster, first_ms) == first
+    assert settled_name(cluster, head_ms - 1).startswith("t@")
+
+
+def test_clocks_that_stay_set_forward_are_believed_after_an_hour(cluster, append, tmp_path):
+    set_clocks = run_on_movable_clocks(cluster.origins, tmp_path)
+    _, first_ms = commit_until_dated_after(cluster, append, 0)
+    set_clocks(cluster.origins, "+48h")
+    commit_until_dated_after(cluster, append, first_ms + DAY_MS)
+    saved = cluster.origin.data / "clock.json"
+    wait_until(lambda: "measured" in saved.read_text(), "the jump to be saved")
+    cluster.origin.stop()
+    record = json.loads(saved.read_text())
+    record["boot"] = "an earlier one"
+    saved.write_text(json.dumps(record))
+    restart_with_clock(cluster.origins, "+50h")
+    later = append(cluster, "t", 1)
+    _, head_ms = commit_until_dated_after(cluster, append, 0)
+    assert settled_name(cluster, head_ms - 1) == later
+
+
+def test_a_time_goes_by_clocks_that_are_ahead_from_a_reboot_on(cluster, append):
+    """They may have been wrong for a month, or the machine may have been off for a month."""
+    first = append(cluster, "t", 1)
+    reboot_with_clock(cluster.origins, "+30d")
+    head = append(cluster, "t", 2)
+    now_ms = int(time.time() * 1000)
+    reboot_with_clock(cluster.origins, "+31d")
+    assert settled_name(cluster, now_ms + 31 * DAY_MS) == head
     assert named_at(cluster, now_ms) == first
-    assert listing(cluster, "log", "t")[0]["time_ms"] > now_ms + 29 * 86_400_000
+    assert listing(cluster, "log", "t")[0]["time_ms"] > now_ms + 29 * DAY_MS
     assert cluster.host.query("SELECT count(*) FROM t")["versions"] == {"t": head}
