@@ -255,6 +255,15 @@ struct CatalogMemberStatus {
   bool operator==(const CatalogMemberStatus&) const = default;
 };
 
+// Of the repair that an origin has under way. All are 0 while it has nothing to fetch.
+struct RepairProgress {
+  uint64_t done_bytes = 0;
+  uint64_t left_bytes = 0;   // Files whose sizes it has yet to learn count as the others' mean.
+  uint64_t bytes_per_s = 0;  // Lately. 0 if nothing has come.
+
+  bool operator==(const RepairProgress&) const = default;
+};
+
 struct OriginStatus {
   std::string address;
   bool retiring = false;
@@ -287,6 +296,7 @@ struct OriginStatus {
   // 0 if `surveyed`. If only tables have changed since the last survey, as live ones always have,
   // the time since that began. Otherwise -1.
   int64_t survey_age_ms = -1;
+  RepairProgress repair;
 
   // A retiring origin takes no new copies, so later commits give it nothing more to hand over.
   bool retired() const {

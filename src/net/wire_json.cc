@@ -143,11 +143,12 @@ LACUNA_INSTANTIATE(Member);
 LACUNA_GROWN_JSON(Membership, (members, revision, lone), rules)
 LACUNA_INSTANTIATE(Membership);
 LACUNA_GROWN_JSON(CatalogMemberStatus, (address, state, version, leads), labels)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RepairProgress, done_bytes, left_bytes, bytes_per_s)
 LACUNA_GROWN_JSON(OriginStatus,
                   (address, retiring, reachable, problem, catalog_ok, blobs, bytes, disk_free_bytes,
                    missing_copies, surplus_copies, unreadable_blobs, membership, surveyed),
                   time_ms, catalog_full, awaited, conflicts, slow, late, scrub_late_s, catalog,
-                  rules, labels, fewest_copies, exposed_blobs, survey_age_ms)
+                  rules, labels, fewest_copies, exposed_blobs, survey_age_ms, repair)
 LACUNA_INSTANTIATE(OriginStatus);
 LACUNA_GROWN_JSON(ClusterStatus, (copies, origins), catalog, rules, survives)
 LACUNA_INSTANTIATE(ClusterStatus);
