@@ -30,6 +30,27 @@ running publishes 3 seconds to end. It does not discard them unasked, since toni
 At first an origin only remembered that a stage had ended, until its sweep dropped the stage. A restart in between brought the stage back
 for 7 days, though `erase --discard-staged` had exited with 0. The end is now on disk before the origin answers.
 
+## Uploads that nobody will commit
+
+Only `erase` looked for staged files. After a deletion and an expiry, or a drop, the rows stayed for 7 days and nothing said so,
+if a list had been staged twice or a publish refused. We found two more ways: `publish --staged LIST` did not end the list's stage, and
+a `sync` did not end those of its shares.
+
+| Option | Outcome |
+|---|---|
+| A command that fails ends its stage | An import of a million files that is refused for the last would upload all again. Two tests hold that it resumes. |
+| A drop ends all of its table's stages | It frees tonight's list, which may be meant to make the table again |
+| A command that fails *abandons* its stage | Chosen |
+
+An abandoned stage is ended on disk, and lives on only in the origin's memory, as a cache for the next run. It is not repaired or
+passed on. It goes when the origin sees any version of the table expire or be dropped, so a live table's own expiries count too.
+No origin can miss that moment, since one that restarts has ended the stage anyway.
+
+The rule is in one place: each publisher's command ends by giving up the stages that its client still has open. A run that was
+killed can't, so the resume log names its stage, and the run that finishes the work abandons it. A list that is overwritten may have
+been copied elsewhere, so its stage ends only if the new list has all its files. What remains is a list that may yet be committed,
+or a killed run that nobody resumed. A deletion, an expiry and a drop now name those, and still exit with 0, since nightly jobs run beside staged lists.
+
 ## Objects
 
 One proposal was to give a folder one tier, delete borrowing, and sweep by listing. We kept borrowing and only list to report.

@@ -17,15 +17,18 @@ namespace lacuna::net {
 inline constexpr std::string_view kLeftoversPrefix = "/v1/admin/leftovers/";
 
 // The origin does what it is given, in this order. A stage that is ended lapses at once: its files
-// are freed unless a version or another stage needs them.
+// are freed unless a version or another stage needs them. A stage that is *abandoned* keeps its
+// files only so that a later run need not upload them again. It is ended by the table's next expiry
+// or drop, by a request that lists stages, and by the origin's restart.
 struct LeftoversRequest {
+  std::set<std::string> abandon_stages;
   std::set<std::string> end_stages;
   bool ends_all_stages = false;
   bool lists_stages = false;
   bool lists_objects = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeftoversRequest, end_stages, ends_all_stages,
-                                                lists_stages, lists_objects)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LeftoversRequest, abandon_stages, end_stages,
+                                                ends_all_stages, lists_stages, lists_objects)
 
 struct ObjectList {
   uint64_t count = 0;

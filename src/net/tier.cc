@@ -341,6 +341,13 @@ void Tier::SetStage(const std::string& table, std::string stage) {
   state_->stages[table] = std::move(stage);
 }
 
+std::string Tier::StageOf(std::string_view table) { return state_->StageOf(table); }
+
+std::map<std::string, std::string> Tier::TakeOpenStages() {
+  const MutexLock lock(state_->mutex);
+  return std::exchange(state_->stages, {});
+}
+
 Result<std::vector<bool>> Tier::Claim(std::string_view table, std::span<const BlobId> blobs,
                                       IfUnknown if_unknown, const Limit& limit) {
   return ClaimFor(state_->StageOf(table), table, blobs, if_unknown, limit);

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -166,6 +167,9 @@ class Tier {
   void BeginPublish();
   // Names the stage of the table's next uploads, which is otherwise random.
   void SetStage(const std::string& table, std::string stage);
+  std::string StageOf(std::string_view table);
+  // The stages that no commit has ended, by table. Later uploads go to new ones.
+  std::map<std::string, std::string> TakeOpenStages();
   // Which blobs need no upload, because a rightful owner has them. Commit() tops up their copies.
   Result<std::vector<bool>> Claim(std::string_view table, std::span<const BlobId> blobs,
                                   IfUnknown if_unknown = IfUnknown::kPresent,

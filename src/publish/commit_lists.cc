@@ -74,11 +74,7 @@ Status CommitLists(net::Tier& tier, const CommitListsRequest& request, const Wor
   LACUNA_ASSIGN(const std::vector<Outcome> outcomes, CommitOnce(asks, std::move(run), workspace));
   LACUNA_TRY(deliver(outcomes));
   for (size_t i = 0; i < outcomes.size(); ++i) Settle(tables[i], outcomes[i], workspace);
-  for (size_t i = 0; i < groups.size(); ++i) {
-    std::set<std::string> stages;
-    for (const GivenList& list : groups[i].lists) stages.insert(list.id);
-    std::ignore = EndStages(tables[i], std::move(stages));  // `lacuna erase` reports any that stay.
-  }
+  for (size_t i = 0; i < groups.size(); ++i) EndStagesOf(tables[i], groups[i].lists);
   return {};
 }
 

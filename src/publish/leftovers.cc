@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/clock.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr auto kEndPatience = std::chrono::seconds(5);
 // A publish or a live merge that is under way ends its stage by itself.
 constexpr auto kCommitPatience = std::chrono::seconds(3);
+constexpr auto kCommitPatienceOfNote = std::chrono::milliseconds(400);
 constexpr auto kLookInterval = std::chrono::milliseconds(200);
 
 Result<net::LeftoversReply> Ask(Table& table, const net::LeftoversRequest& request,
@@ -23,12 +25,14 @@ Result<net::LeftoversReply> Ask(Table& table, const net::LeftoversRequest& reque
   return net::FromJson<net::LeftoversReply>(reply);
 }
 
-// Without the stages that end within moments, and those that begin meanwhile.
-Result<net::LeftoversReply> FindLeftovers(Table& table) {
-  LACUNA_ASSIGN(auto found, Ask(table, {.lists_stages = true, .lists_objects = true}));
-  for (const Deadline end = After(kCommitPatience); !found.staged.empty() && Clock::now() < end;) {
+// Without the stages that end within `patience`, and those that begin meanwhile.
+Result<net::LeftoversReply> FindLeftovers(Table& table, bool lists_objects, Duration patience,
+                                          const net::Limit& limit = {}) {
+  LACUNA_ASSIGN(auto found,
+                Ask(table, {.lists_stages = true, .lists_objects = lists_objects}, limit));
+  for (const Deadline end = After(patience); !found.staged.empty() && Clock::now() < end;) {
     SleepFor(kLookInterval, {});
-    LACUNA_ASSIGN(auto now, Ask(table, {.lists_stages = true}));
+    LACUNA_ASSIGN(auto now, Ask(table, {.lists_stages = true}, limit));
     found.silent.merge(now.silent);
     std::erase_if(found.staged, [&](const auto& each) { return !now.staged.contains(each.first); });
   }
@@ -41,16 +45,31 @@ std::string Lines(const net::ObjectList& objects) {
   return objects.count > objects.first_urls.size() ? lines + "\n    and others" : lines;
 }
 
-std::string Describe(const std::string& table, const net::LeftoversReply& found) {
-  std::string text;
+std::string DescribeStaged(const std::string& table, const net::LeftoversReply& found) {
   std::set<Digest> staged;
   for (const auto& [stage, files] : found.staged) staged.insert(files.begin(), files.end());
-  if (!staged.empty()) {
-    text += std::format(
-        "\n  {} that the origins keep for staged lists, or for publishes that are running or did "
-        "not commit. Commit those that you need, and then run `lacuna erase {} --discard-staged`",
-        Count(staged.size(), "file"), table);
+  return std::format(
+      "{} that the origins keep for staged lists, or for publishes that are running or were "
+      "interrupted. Commit those that you need, and then run `lacuna erase {} --discard-staged`",
+      Count(staged.size(), "file"), table);
+}
+
+std::set<Digest> FilesOf(const StagedList& list) {
+  std::set<Digest> ids;
+  for (const StagedFile& file : list.files) {
+    for (const Digest& id : file.entry.sealed_ids()) ids.insert(id);
   }
+  return ids;
+}
+
+void Request(Table& table, const net::LeftoversRequest& request) {
+  if (request.end_stages.empty() && request.abandon_stages.empty()) return;
+  std::ignore = Ask(table, request, {After(kEndPatience)});
+}
+
+std::string Describe(const std::string& table, const net::LeftoversReply& found) {
+  std::string text;
+  if (!found.staged.empty()) text += "\n  " + DescribeStaged(table, found);
   if (found.shared_objects.count > 0) {
     text += std::format(
         "\n  {} that another tier may keep. Erase and expire the rows there too, or if every other "
@@ -74,14 +93,55 @@ std::string Describe(const std::string& table, const net::LeftoversReply& found)
 
 }  // namespace
 
-Status EndStages(Table& table, std::set<std::string> stages) {
-  return Ask(table, {.end_stages = std::move(stages)}, {After(kEndPatience)}).status();
+void EndStagesOf(Table& table, std::span<const GivenList> lists) {
+  net::LeftoversRequest request;
+  for (const GivenList& list : lists) request.end_stages.insert(list.id);
+  Request(table, request);
+}
+
+void AbandonStages(Table& table, std::set<std::string> stages) {
+  Request(table, {.abandon_stages = std::move(stages)});
+}
+
+void GiveUpOpenStages(net::Tier& tier, const Status& outcome) {
+  // The origins are out of reach, and a commit may still be on its way. The run that resumes this
+  // one takes its stage over.
+  if (!outcome && outcome.error().code == Code::kUnavailable) return;
+  for (const auto& [name, stage] : tier.TakeOpenStages()) {
+    Table table(tier, name, "");
+    net::LeftoversRequest request;
+    (outcome ? request.end_stages : request.abandon_stages).insert(stage);
+    Request(table, request);
+  }
+}
+
+void EndReplacedList(Table& table, const StagedList& old, const StagedList& replacement) {
+  if (old.table == table.name() && std::ranges::includes(FilesOf(replacement), FilesOf(old)))
+    Request(table, {.end_stages = {old.id}});
+}
+
+void TellOfStagedFiles(Table& table, const Workspace& workspace) {
+  const Result<net::LeftoversReply> found =
+      FindLeftovers(table, /*lists_objects=*/false, kCommitPatienceOfNote, {After(kEndPatience)});
+  if (!found) {
+    workspace.note(std::format(
+        "could not look for staged copies of the removed rows ({}); `lacuna erase {}` looks again",
+        found.error().message, table.name()));
+  } else if (!found->staged.empty()) {
+    workspace.note("removed rows may stay in " + DescribeStaged(table.name(), *found));
+  }
+}
+
+Result<bool> HasStagedFiles(Table& table) {
+  LACUNA_ASSIGN(const net::LeftoversReply found, Ask(table, {.lists_stages = true}));
+  return !found.staged.empty();
 }
 
 Status EndAllStages(Table& table) { return Ask(table, {.ends_all_stages = true}).status(); }
 
 Status CheckNoLeftovers(Table& table) {
-  const Result<net::LeftoversReply> found = FindLeftovers(table);
+  const Result<net::LeftoversReply> found =
+      FindLeftovers(table, /*lists_objects=*/true, kCommitPatience);
   if (!found && found.error().code == Code::kCancelled) return found.error();
   const std::string places =
       found ? Describe(table.name(), *found)

@@ -7,6 +7,7 @@
 #include "format/new_table.h"
 #include "net/placement.h"
 #include "publish/command/publication.h"
+#include "publish/leftovers.h"
 
 namespace lacuna::publish {
 
@@ -34,7 +35,8 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
     LACUNA_TRY(publication.CheckEarly());
   }
 
-  ResumeLog log(workspace, table.name(), publication.PathsDigest());
+  ResumeLog log(workspace, table.name(), table.tier().StageOf(table.name()),
+                publication.PathsDigest());
 
   const auto should_upload = [&](const StagedFile& file) -> Result<bool> {
     if (retry && named) return publication.UploadsAgain(file);
@@ -60,7 +62,9 @@ Result<Outcome> Publish(Table& table, const PublishRequest& request, const Works
   publication.EndSpread(outcome.version.token.number);
   if (outcome.kind != Outcome::Kind::kCommitted) LACUNA_TRY(publication.CheckMended());
   // A sync has no other record of the files that it found to be unchanged.
-  if (!request.amend || outcome.kind != Outcome::Kind::kUnchanged) log.Discard();
+  if (!request.amend || outcome.kind != Outcome::Kind::kUnchanged)
+    AbandonStages(table, log.Discard());
+  EndStagesOf(table, ask.lists);
   if (!request.amend) memory.Keep(publication.files());
   return outcome;
 }
@@ -109,7 +113,8 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   Publication publication(table, request, workspace);
   LACUNA_TRY(publication.Prepare());
   LACUNA_TRY(publication.basis_status());
-  ResumeLog log(workspace, table.name(), publication.PathsDigest());
+  ResumeLog log(workspace, table.name(), table.tier().StageOf(table.name()),
+                publication.PathsDigest());
   // Names and types are judged by the commit, which may remove what is in their way.
 
   const auto should_upload = [](const StagedFile&) { return true; };
@@ -133,7 +138,8 @@ Result<size_t> Stage(Table& table, const PublishRequest& request, const Path& li
   LACUNA_TRY(PosixFileSystem().WriteFile(AbsolutePath(list), bytes));
   publication.HoldForFollowers();
   publication.LeaveSpreadOpen();
-  log.Discard();
+  table.tier().TakeOpenStages();  // The list's must outlast this command.
+  AbandonStages(table, log.Discard());
   return publication.files().size();
 }
 

@@ -8,7 +8,8 @@ Status UploadShare(Table& table, const PublishRequest& request, const std::strin
                    const Workspace& workspace) {
   Publication publication(table, request, workspace);
   LACUNA_TRY(publication.Prepare());
-  ResumeLog log(workspace, table.name(), publication.PathsDigest(), share);
+  ResumeLog log(workspace, table.name(), table.tier().StageOf(table.name()),
+                publication.PathsDigest(), share);
   // An upload that the log lacks is of no use to anyone.
   const auto while_logging = [&](const StagedFile&) -> Result<bool> {
     LACUNA_TRY(log.status());
@@ -18,7 +19,9 @@ Status UploadShare(Table& table, const PublishRequest& request, const std::strin
   Problems problems;
   LACUNA_TRY(publication.StageInputs({.should_upload = while_logging, .log = &log}, problems));
   LACUNA_TRY(log.status());
-  return problems.ToStatus();
+  LACUNA_TRY(problems.ToStatus());
+  table.tier().TakeOpenStages();  // It is kept for the sync that commits all the shares.
+  return {};
 }
 
 }  // namespace lacuna::publish

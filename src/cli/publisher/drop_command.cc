@@ -8,6 +8,7 @@
 #include "format/new_table.h"
 #include "publish/head/commit.h"
 #include "publish/head/run.h"
+#include "publish/leftovers.h"
 
 namespace lacuna::cli {
 namespace {
@@ -180,6 +181,7 @@ Status RunDrop(PublisherSession& session, const DropArguments& arguments) {
   if (!arguments.undo) result["grace_ends"] = FormatWallMicros(reply.ends_ms * 1000);
   LACUNA_TRY(session.Print(arguments.json ? JsonText(result) : reply.last.token.ToString()));
   publish::Settle(table, verb, run.ToSettle(table, !survey.earlier), session.workspace());
+  if (!arguments.undo) publish::TellOfStagedFiles(table, session.workspace());
   return {};
 }
 

@@ -32,6 +32,11 @@ Status RunErase(PublisherSession& session, const EraseArguments& arguments) {
     session.Tell(std::format("{} has been dropped, so no version was made", table.name()));
     return DealWithLeftovers(table, arguments);
   }
+  if (!erased && erased.error().reason == Reason::kNoSuchTable && arguments.discards_staged) {
+    // Without any staged file, the name is more likely to be mistyped.
+    LACUNA_ASSIGN(const bool has_staged, publish::HasStagedFiles(table));
+    if (has_staged) return DealWithLeftovers(table, arguments);
+  }
   LACUNA_ASSIGN(const publish::Erased done, erased);
   const std::string work = std::format("{} from {} of {}", Count(done.rows, "marked row"),
                                        Count(done.files, "file"), FormatSize(done.bytes));

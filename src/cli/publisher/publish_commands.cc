@@ -15,7 +15,9 @@
 #include "format/token.h"
 #include "format/tree/tree.h"
 #include "publish/change/scopes.h"
+#include "publish/command/publication.h"
 #include "publish/deletion/key_list.h"
+#include "publish/leftovers.h"
 #include "publish/loss/mending.h"
 #include "publish/publish.h"
 #include "publish/rollback.h"
@@ -142,7 +144,10 @@ Status RunOnce(PublisherSession& session, const PublishArguments& arguments) {
   if (!arguments.stage.empty()) return RunStage(session, arguments);
   LACUNA_ASSIGN(const Outcome outcome,
                 publish::PublishOrMend(session.table(), arguments.request, session.workspace()));
-  return Deliver(session, outcome, arguments.json);
+  LACUNA_TRY(Deliver(session, outcome, arguments.json));
+  if (!arguments.request.delete_where.empty() || !arguments.request.keys.list.empty())
+    publish::TellOfStagedFiles(session.table(), session.workspace());
+  return {};
 }
 
 Status RunUntilSettled(PublisherSession& session, PublishArguments& arguments) {
@@ -207,7 +212,10 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   const auto is_written = [&](const Path& list) {
     return publish::AbsolutePath(list) == publish::AbsolutePath(arguments.stage);
   };
+  Result<publish::StagedList> replaced = Error{};
   if (!arguments.stage.empty() && std::ranges::none_of(request.staged_lists, is_written)) {
+    if (std::error_code ignored; std::filesystem::is_regular_file(arguments.stage, ignored))
+      replaced = publish::ReadStagedList(arguments.stage);
     LACUNA_TRY(publish::DiscardStagedList(arguments.stage));
   }
   if (!arguments.remove_list.empty()) {
@@ -235,7 +243,10 @@ Status RunPublish(PublisherSession& session, PublishArguments& arguments) {
   }
   sync::Store store(session.workspace().temp_dir, arguments.jobs);
   LACUNA_TRY(sync::FindObjectsToPublish(store, request, session.workspace()));
-  return RunUntilSettled(session, arguments);
+  LACUNA_TRY(RunUntilSettled(session, arguments));
+  if (const auto written = replaced ? publish::ReadStagedList(arguments.stage) : replaced)
+    publish::EndReplacedList(session.table(), *replaced, *written);
+  return {};
 }
 
 template <typename T>

@@ -14,6 +14,7 @@
 #include "format/token.h"
 #include "format/tree/tree.h"
 #include "publish/change/scopes.h"
+#include "publish/leftovers.h"
 #include "query/inspect/bind.h"
 #include "query/inspect/blooms.h"
 #include "query/inspect/evaluator.h"
@@ -90,7 +91,9 @@ CLI::App& AddTierCommand(CLI::App& app, const std::string& name, const std::stri
         LACUNA_ASSIGN(arguments.state_dir,
                       UseStateDir(arguments.connection, arguments.state_dir, options));
         PublisherSession session(arguments, options, name);
-        return run(session);
+        Status outcome = run(session);
+        publish::GiveUpOpenStages(session.table().tier(), outcome);
+        return outcome;
       });
   command.add_flag("--json", arguments.json, "Print the result as JSON");
   AddConnectionSettings(command, arguments.connection);

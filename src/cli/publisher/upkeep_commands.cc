@@ -10,6 +10,7 @@
 #include "publish/compact.h"
 #include "publish/export.h"
 #include "publish/index.h"
+#include "publish/leftovers.h"
 #include "publish/rows/parts.h"
 #include "query/inspect/rewrite.h"
 
@@ -121,6 +122,8 @@ Status RunExpire(PublisherSession& session, const ExpireArguments& arguments) {
   const net::ExpireRequest request{arguments.keep_last, static_cast<uint64_t>(seconds),
                                    arguments.dry_run};
   LACUNA_ASSIGN(const net::ExpireReply reply, Expire(session.table(), request));
+  if (!request.dry_run && !reply.expired.empty())
+    publish::TellOfStagedFiles(session.table(), session.workspace());
   if (arguments.json) {
     return session.Print(JsonText({{"expired", reply.expired},
                                    {"remaining", reply.remaining},

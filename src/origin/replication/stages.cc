@@ -107,7 +107,7 @@ Result<std::string> ReportStages(Core& core, std::string_view request) {
   for (const std::string& table :
        with_blobs ? core.leases().Tables() : std::set{asked.renewals_of}) {
     for (const Leases::Stage& stage : core.leases().List(table)) {
-      if (stage.lapsed() || stage.committed) continue;
+      if (stage.lapsed() || stage.committed || stage.ended) continue;
       StageReport& report = reply.stages.emplace_back(table, stage.name);
       if (with_blobs) report.blobs = BlobsToReport(core, asked, table, stage.name);
       report.left_ms = std::chrono::floor<milliseconds>(stage.lapses - Clock::now()).count();

@@ -28,6 +28,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnStagesReply, staged)
 Result<OwnStagesReply> OwnStages(Core& core, const OwnStagesRequest& asked) {
   const auto& [table, request] = asked;
   OwnStagesReply reply;
+  for (const std::string& stage : request.abandon_stages) core.leases().Abandon(table, stage);
+  if (request.lists_stages) core.leases().EndAbandoned(table);
   for (const Leases::Stage& stage : core.leases().List(table)) {
     if (request.ends_all_stages || request.end_stages.contains(stage.name)) {
       core.leases().End(table, stage.name);
@@ -39,7 +41,8 @@ Result<OwnStagesReply> OwnStages(Core& core, const OwnStagesRequest& asked) {
       }
     }
   }
-  if (request.ends_all_stages || !request.end_stages.empty()) LACUNA_TRY(core.leases().Flush());
+  if (request.ends_all_stages || !request.end_stages.empty() || !request.abandon_stages.empty())
+    LACUNA_TRY(core.leases().Flush());
   return reply;
 }
 
@@ -108,7 +111,7 @@ Result<std::string> AnswerLeftovers(Core& core, const net::Identity& client, std
   }
   LACUNA_ASSIGN(const auto request, net::FromJson<net::LeftoversRequest>(body));
   net::LeftoversReply reply = GatherStages(core, {table, request});
-  if (!request.lists_stages && !request.lists_objects) return net::ToJson(reply);
+  if (reply.staged.empty() && !request.lists_objects) return net::ToJson(reply);
 
   LACUNA_TRY(core.catalog().Refresh());
   const History history = core.ledger().Of(table);

@@ -137,17 +137,39 @@ void Leases::Adopt(const std::string& table, const std::string& stage,
   QueueRowsLocked(kRenew, table, stage, {&*entry.blobs.begin(), 1}, time_us);
 }
 
-void Leases::End(const std::string& table, const std::string& stage) {
-  const MutexLock lock(mutex_);
+void Leases::LapseLocked(const std::string& table, Stage& stage) {
+  lapsing_.erase({stage.lapses, &stage});
+  stage.lapses = Clock::now();
+  lapsing_[{stage.lapses, &stage}] = table;
+}
+
+Leases::Stage* Leases::AbandonLocked(const std::string& table, const std::string& stage) {
   const auto known = tables_.find(table);
-  if (known == tables_.end() || !known->second.stages.contains(stage)) return;
+  if (known == tables_.end() || !known->second.stages.contains(stage)) return nullptr;
   Stage& ending = known->second.stages.at(stage).stage;
-  lapsing_.erase({ending.lapses, &ending});
-  ending.lapses = Clock::now();
   ending.ended = true;
-  lapsing_[{ending.lapses, &ending}] = table;
   open_batch_->writes.emplace_back(
       [=](Database& database) { return database.Run(kSetTime, kEndedUs, table, stage); });
+  return &ending;
+}
+
+void Leases::End(const std::string& table, const std::string& stage) {
+  const MutexLock lock(mutex_);
+  if (Stage* const ending = AbandonLocked(table, stage)) LapseLocked(table, *ending);
+}
+
+void Leases::Abandon(const std::string& table, const std::string& stage) {
+  const MutexLock lock(mutex_);
+  AbandonLocked(table, stage);
+}
+
+void Leases::EndAbandoned(const std::string& table) {
+  const MutexLock lock(mutex_);
+  const auto known = tables_.find(table);
+  if (known == tables_.end()) return;
+  for (auto& [name, entry] : known->second.stages) {
+    if (entry.stage.ended && !entry.stage.lapsed()) LapseLocked(table, entry.stage);
+  }
 }
 
 void Leases::Drop(const std::string& table, const Stage& stage) {

@@ -28,7 +28,7 @@ class Leases {
     Deadline lapses;         // Monotonic, so that a jump of the wall clock frees nothing.
     bool inherited = false;  // It is older than this process.
     bool committed = false;  // See NoteCommitted().
-    bool ended = false;      // See End().
+    bool ended = false;      // See End() and Abandon().
     uint64_t changes = 0;    // Rises with each renewal and each new blob.
 
     // Silent for longer than the grace.
@@ -47,6 +47,10 @@ class Leases {
   // Makes the stage lapse now. Only its publisher can renew it after that, and no other origin's
   // lease does. Durable with the next Flush().
   void End(const std::string& table, const std::string& stage);
+  // As End(), but in this process the stage keeps its blobs until EndAbandoned(), so that a command
+  // which was refused can be run again without uploading them again.
+  void Abandon(const std::string& table, const std::string& stage);
+  void EndAbandoned(const std::string& table);
   // Forgets the stage, unless it has changed since it was listed. Durable with the next Flush().
   void Drop(const std::string& table, const Stage& stage);
   Status Flush();
@@ -84,6 +88,9 @@ class Leases {
   // Returns false if the stage already lasts that long.
   bool ProlongLocked(const std::string& table, Stage& stage, Deadline lapses)
       LACUNA_REQUIRES(mutex_);
+  void LapseLocked(const std::string& table, Stage& stage) LACUNA_REQUIRES(mutex_);
+  // Returns null if there is no such stage.
+  Stage* AbandonLocked(const std::string& table, const std::string& stage) LACUNA_REQUIRES(mutex_);
   void QueueRowsLocked(const char* sql, const std::string& table, const std::string& stage,
                        std::span<const BlobId> blobs, int64_t time_us) LACUNA_REQUIRES(mutex_);
   Status Write(const std::shared_ptr<Batch>& batch);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <tuple>
 
 #include "net/restore_wire.h"
 #include "net/runs.h"
@@ -21,6 +22,14 @@ std::vector<net::Run> ExpiredRuns(const Retention& retention) {
   return runs;
 }
 
+// Whether a version has expired or been dropped between the two.
+bool HasGivenUpMore(const Retention& before, const Retention& now) {
+  const auto of = [](const Retention& each) {
+    return std::tie(each.expired_below, each.spared, each.freed_through, each.drops);
+  };
+  return of(before) != of(now);
+}
+
 }  // namespace
 
 bool Inventory::IsCommitted(const Leases::Stage& stage) const {
@@ -30,7 +39,7 @@ bool Inventory::IsCommitted(const Leases::Stage& stage) const {
 
 bool Inventory::IsStaged(const BlobId& blob) const {
   return !std::ranges::all_of(core_.leases().StagesWith(table_, blob),
-                              std::bind_front(&Inventory::HasEnded, this));
+                              [&](const auto& stage) { return stage.ended || HasEnded(stage); });
 }
 
 void Inventory::DropStage(const Leases::Stage& stage) {
@@ -121,6 +130,8 @@ void Inventory::RemoveExpired(const Retention& retention) {
 
 void Inventory::NoteState(const History& history) {
   news_.all = news_.all || history.state().rivals != state_.rivals;
+  if (HasGivenUpMore(state_.retention, history.state().retention))
+    core_.leases().EndAbandoned(table_);
   state_ = history.state();
   restore_has_ended_ = state_.head > 0 && history.current();
   core_.store().roots().ForgetThrough(table_, state_.head);

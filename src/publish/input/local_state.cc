@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view kPendingSuffix = ".pending";  // 0.3.0 left these
 constexpr std::string_view kResumeSuffix = ".staged";
+constexpr std::string_view kStageSuffix = ".stage";  // An empty file, named for a run's stage.
 constexpr std::chrono::nanoseconds kRecordLifetime = std::chrono::days(30);
 
 bool IsOlder(const Path& record, std::chrono::nanoseconds age) {
@@ -24,7 +25,9 @@ void DeleteAbandonedRecords(const Path& state_dir) {
   const auto names = disk.List(state_dir);
   if (!names.ok()) return;
   for (const std::string& name : *names) {
-    if (!name.ends_with(kPendingSuffix) && !name.ends_with(kResumeSuffix)) continue;
+    if (!name.ends_with(kPendingSuffix) && !name.ends_with(kResumeSuffix) &&
+        !name.ends_with(kStageSuffix))
+      continue;
     if (IsOlder(state_dir / name, kRecordLifetime)) std::ignore = disk.Remove(state_dir / name);
   }
 }
@@ -46,13 +49,15 @@ Result<std::unique_ptr<File>> OpenLocked(const Path& path) {
 
 }  // namespace
 
-ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command,
-                     const std::string& share)
-    : folder_(workspace.state_dir), prefix_(command.Hex().append("." LACUNA_VERSION)) {
+ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const std::string& stage,
+                     const Digest& command, const std::string& share)
+    : folder_(workspace.state_dir),
+      prefix_(command.Hex().append("." LACUNA_VERSION)),
+      stage_(stage) {
   DeleteAbandonedRecords(folder_);
   const Path own =
       folder_ / std::format("{}{}{}{}", prefix_, share.empty() ? "" : ".", share, kResumeSuffix);
-  for (const Path& other : ListLogs()) {
+  for (const Path& other : List(kResumeSuffix)) {
     if (other == own) continue;
     if (const auto bytes = PosixFileSystem().ReadFile(other); bytes.ok()) Recall(*bytes);
   }
@@ -70,13 +75,12 @@ ResumeLog::ResumeLog(const Workspace& workspace, const std::string& table, const
   }();
 }
 
-std::vector<Path> ResumeLog::ListLogs() const {
+std::vector<Path> ResumeLog::List(std::string_view suffix) const {
   std::vector<Path> logs;
   const auto names = PosixFileSystem().List(folder_);
   if (!names.ok()) return logs;
   for (const std::string& name : *names) {
-    if (name.starts_with(prefix_ + '.') && name.ends_with(kResumeSuffix))
-      logs.push_back(folder_ / name);
+    if (name.starts_with(prefix_ + '.') && name.ends_with(suffix)) logs.push_back(folder_ / name);
   }
   return logs;
 }
@@ -99,6 +103,10 @@ const StagedFile* ResumeLog::Find(const InputFile& input) const {
 void ResumeLog::Add(const StagedFile& file) {
   const MutexLock lock(mutex_);
   if (!file_) return;
+  if (!std::exchange(has_noted_stage_, true)) {
+    const Path note = folder_ / std::format("{}.{}{}", prefix_, stage_, kStageSuffix);
+    std::ignore = PosixFileSystem().Open(note, OpenMode::kCreate);
+  }
   const std::string record = encoder_.Add(file);
   const Status written = file_->Write(size_, record);
   if (written.ok()) size_ += record.size();
@@ -110,11 +118,18 @@ Status ResumeLog::status() {
   return status_;
 }
 
-void ResumeLog::Discard() {
+std::set<std::string> ResumeLog::Discard() {
   const MutexLock lock(mutex_);
-  if (!file_) return;
-  for (const Path& log : ListLogs()) std::ignore = PosixFileSystem().Remove(log);
+  std::set<std::string> stages;
+  if (!file_) return stages;
+  for (const Path& note : List(kStageSuffix)) {
+    stages.insert(note.stem().string().substr(prefix_.size() + 1));
+    std::ignore = PosixFileSystem().Remove(note);
+  }
+  for (const Path& log : List(kResumeSuffix)) std::ignore = PosixFileSystem().Remove(log);
   file_.reset();
+  stages.erase(stage_);
+  return stages;
 }
 
 FolderMemory::FolderMemory(const Workspace& workspace, std::string table, const Digest& command)

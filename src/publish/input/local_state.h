@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -23,26 +24,29 @@ namespace lacuna::publish {
 class ResumeLog {
  public:
   // Runs that share a command out write a log each, under the name of their `share`, and read all.
-  ResumeLog(const Workspace& workspace, const std::string& table, const Digest& command,
-            const std::string& share = {});
+  // `stage` is that of this run's uploads.
+  ResumeLog(const Workspace& workspace, const std::string& table, const std::string& stage,
+            const Digest& command, const std::string& share = {});
 
   // What an earlier run made of this file, if the file has not changed since.
   const StagedFile* Find(const InputFile& input) const;
   void Add(const StagedFile& file);
   // The first failure to write it.
   Status status();
-  // With those of all shares.
-  void Discard();
+  // With those of all shares. Returns the stages of the other runs that wrote to them.
+  std::set<std::string> Discard();
 
  private:
-  std::vector<Path> ListLogs() const;
+  std::vector<Path> List(std::string_view suffix) const;
   size_t Recall(std::string_view bytes);
 
   const Path folder_;
-  const std::string prefix_;                             // of the names of the command's logs
+  const std::string prefix_;  // of the names of the command's logs
+  const std::string stage_;
   std::unordered_map<std::string, StagedFile> earlier_;  // by source
   Mutex mutex_;
   std::unique_ptr<File> file_ LACUNA_GUARDED_BY(mutex_);  // null if another process has it
+  bool has_noted_stage_ LACUNA_GUARDED_BY(mutex_) = false;
   uint64_t size_ LACUNA_GUARDED_BY(mutex_) = 0;
   Status status_ LACUNA_GUARDED_BY(mutex_);
   StagedListEncoder encoder_ LACUNA_GUARDED_BY(mutex_);

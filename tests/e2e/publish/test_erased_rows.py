@@ -1,11 +1,12 @@
 """Erased rows leave the origins and the backups, or a command fails and says where they are."""
 
 import contextlib
+import shutil
 
 import pytest
 
 from harness.program import wait_until
-from harness.tier import blob_paths
+from harness.tier import OriginConnection, blob_paths, tls_context
 from support.publishing import listing, refusal, values, write
 from support.tiers import lose_tier, start_all
 
@@ -181,10 +182,121 @@ def test_a_prune_keeps_a_lost_table_whose_drop_was_undone(cluster, tmp_path):
     assert values(cluster, "t") == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only erase looks for staged copies")
-def test_a_deletion_that_erases_tells_of_staged_copies(cluster, tmp_path):
-    file = with_secret(tmp_path / "a.parquet")
+def stage_twice(cluster, folder):
     for _ in range(2):
-        cluster.run("publish", "t", file, "--stage", tmp_path / "list")
-    cluster.run("commit", tmp_path / "list")
-    assert "--discard-staged" in cluster.run("publish", "t", "--delete-where=x = 2").stderr
+        cluster.run("publish", "t", folder, "--stage", folder.with_name("list"))
+    cluster.run("commit", folder.with_name("list"))
+
+
+def publish_a_list(cluster, folder):
+    cluster.run("publish", "t", folder, "--stage", folder.with_name("list"))
+    cluster.publish("t", "--staged", folder.with_name("list"))
+
+
+def refuse_after_an_upload(cluster, folder, *flags):
+    (folder / "b.parquet").write_text("cut short")
+    refusal(cluster, "publish", "t", folder, "--jobs=1", *flags)
+    (folder / "b.parquet").unlink()
+    assert on_origins(cluster)
+
+
+def refuse_then_publish(cluster, folder):
+    refuse_after_an_upload(cluster, folder, "--sort-by=x DESC")
+    cluster.publish("t", folder / "a.parquet")
+
+
+def refuse_a_list_then_publish(cluster, folder):
+    refuse_after_an_upload(cluster, folder, "--stage", folder.with_name("list"))
+    cluster.publish("t", folder / "a.parquet")
+
+
+def repeat_a_publish(cluster, folder):
+    for _ in range(2):
+        cluster.publish("t", folder, "--id=once")
+    cluster.publish("t", folder)
+
+
+def delete_and_expire(cluster):
+    deleted = cluster.run("publish", "t", "--delete-where=x = 2", "--no-mark")
+    return deleted.stderr + cluster.run("expire", "t", "--older-than=0", "--keep-last=1").stderr
+
+
+def drop(cluster):
+    return cluster.run("drop", "t", "--grace=0").stderr
+
+
+@pytest.mark.parametrize(
+    ("origins", "remove"), [(1, delete_and_expire), (1, drop), (4, delete_and_expire)]
+)
+@pytest.mark.parametrize(
+    "story",
+    [
+        stage_twice,
+        publish_a_list,
+        refuse_then_publish,
+        refuse_a_list_then_publish,
+        repeat_a_publish,
+    ],
+)
+def test_uploads_that_nobody_will_commit_go_with_the_rows(
+    make_cluster, tmp_path, story, origins, remove
+):
+    cluster = make_cluster(origins=origins)
+    story(cluster, with_secret(tmp_path / "in/a.parquet").parent)
+    assert values(cluster, "t") == [1, 2]
+    assert "--discard-staged" not in remove(cluster)
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+
+
+def test_a_drop_frees_what_the_shares_of_a_sync_uploaded(cluster, tmp_path):
+    lake = with_secret(tmp_path / "in/a.parquet").parent
+    cluster.run("sync", "t", lake, "--share=1/1")
+    cluster.run("sync", "t", lake)
+    assert "--discard-staged" not in drop(cluster)
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+
+
+def test_an_expiry_that_no_command_made_frees_a_refused_upload(make_cluster, tmp_path):
+    cluster = make_cluster(origins=3)
+    cluster.publish("t", write(tmp_path / "first.parquet", x=[0], name=["stays"]))
+    refuse_after_an_upload(cluster, with_secret(tmp_path / "in/a.parquet").parent)
+    cluster.publish("t", write(tmp_path / "second.parquet", x=[3], name=["stays"]))
+    link = OriginConnection(cluster.origin, tls_context(cluster.publisher_config))
+    link.post("/v1/tables/t/expire", keep_last=1, older_than_s=0, dry_run=False)
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+
+
+def test_a_restart_frees_a_refused_upload(cluster, tmp_path):
+    refuse_after_an_upload(cluster, with_secret(tmp_path / "in/a.parquet").parent)
+    cluster.origin.restart()
+    cluster.publish("t", write(tmp_path / "other.parquet", x=[0]))
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+
+
+def test_the_list_of_a_table_that_never_had_a_commit_can_be_discarded(cluster, tmp_path):
+    cluster.run("publish", "t", with_secret(tmp_path / "a.parquet"), "--stage", tmp_path / "list")
+    assert cluster.run("erase", "t", "--discard-staged").stdout == ""
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
+
+
+def test_a_copy_of_a_replaced_list_can_still_be_committed(make_cluster, tmp_path):
+    cluster = make_cluster(controls=True)
+    cluster.run("publish", "t", with_secret(tmp_path / "a.parquet"), "--stage", tmp_path / "list")
+    shutil.copy(tmp_path / "list", tmp_path / "copy")
+    other = write(tmp_path / "b.parquet", x=[3], name=["stays"])
+    cluster.run("publish", "t", other, "--stage", tmp_path / "list")
+    cluster.origin.controls.run_chores("repair")
+    cluster.run("commit", tmp_path / "copy", tmp_path / "list")
+    assert values(cluster, "t") == [1, 2, 3]
+
+
+def test_each_command_that_removes_rows_tells_of_a_list_that_keeps_them(cluster, tmp_path):
+    file = with_secret(tmp_path / "a.parquet")
+    for name in ("first", "second"):
+        cluster.run("publish", "t", file, "--stage", tmp_path / name)
+    cluster.run("commit", tmp_path / "second")
+    way_on = "`lacuna erase t --discard-staged`"
+    assert delete_and_expire(cluster).count(way_on) == 2
+    assert way_on in drop(cluster) and on_origins(cluster)
+    cluster.run("erase", "t", "--discard-staged")
+    wait_until(lambda: not on_origins(cluster), "the rows to go")
