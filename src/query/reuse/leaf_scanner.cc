@@ -11,11 +11,16 @@ LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, con
     : context_(context),
       recipe_(recipe),
       reader_(context, shape),
-      make_groups_(context, recipe.groups),
+      make_groups_(context),
       make_inputs_(context) {
   for (const ExpressionPtr& filter : recipe.filters) {
     filters_.push_back(std::make_unique<duck::ExpressionExecutor>(context, *filter));
   }
+  if (!recipe.top) {
+    aggregates_.emplace(context, recipe);
+    return;
+  }
+  for (const ExpressionPtr& key : recipe.groups) make_groups_.AddExpression(*key);
   for (const ExpressionPtr& input : recipe.inputs) make_inputs_.AddExpression(*input);
   groups_.Initialize(context, TypesOf(recipe.groups));
   if (!recipe.inputs.empty()) inputs_.Initialize(context, TypesOf(recipe.inputs));
@@ -30,9 +35,10 @@ std::optional<std::string> LeafScanner::Scan(const RowGroups& next, uint64_t gro
     });
     return whole ? std::optional(partial.Finish()) : std::nullopt;
   }
-  Accumulator partial(context_, recipe_);
+  Accumulator& partial = *aggregates_;
+  partial.Clear();
   const bool whole = Read(next, [&](duck::DataChunk& rows) {
-    Aggregate(rows, partial);
+    partial.Add(rows);
     return partial.groups() <= groups_max;
   });
   return whole ? std::optional(partial.Finish()) : std::nullopt;
@@ -56,15 +62,6 @@ bool LeafScanner::Filter(duck::DataChunk& rows) {
     if (count < rows.size()) rows.Slice(passed, count);
   }
   return true;
-}
-
-void LeafScanner::Aggregate(duck::DataChunk& rows, Accumulator& partial) {
-  groups_.Reset();
-  make_groups_.Execute(rows, groups_);
-  inputs_.Reset();
-  if (!recipe_.inputs.empty()) make_inputs_.Execute(rows, inputs_);
-  inputs_.SetCardinality(rows.size());
-  partial.Add(groups_, inputs_);
 }
 
 // Each step leaves fewer rows for the next, which costs more for each.

@@ -32,13 +32,14 @@ class LeafScanner {
   bool Read(const RowGroups& next, const std::function<bool(duck::DataChunk&)>& take);
   // Returns whether any of the rows pass.
   bool Filter(duck::DataChunk& rows);
-  void Aggregate(duck::DataChunk& rows, Accumulator& partial);
   void Compete(duck::DataChunk& rows, TopRows& partial);
 
   duck::ClientContext& context_;
   const Recipe& recipe_;
   RowGroupReader reader_;
   std::vector<std::unique_ptr<duck::ExpressionExecutor>> filters_;
+  std::optional<Accumulator> aggregates_;
+  // For a top-N.
   duck::ExpressionExecutor make_groups_;
   duck::ExpressionExecutor make_inputs_;
   duck::DataChunk groups_;

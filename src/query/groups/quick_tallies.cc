@@ -1,0 +1,330 @@
+#include "query/groups/quick_tallies.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+
+#include "query/sums/powers.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::PhysicalType;
+using format::Int128;
+using Run = PlacedRows::Run;
+
+// Room for one batch, of which only what has been written is read.
+template <typename T>
+using Room = std::array<T, STANDARD_VECTOR_SIZE>;
+
+// 1 for each row that both have. Null stands for all rows.
+const uint8_t* Both(const uint8_t* one, const uint8_t* other, size_t rows, Room<uint8_t>& room) {
+  if (one == nullptr || other == nullptr) return one != nullptr ? one : other;
+  simd::Both({one, rows}, other, room.data());
+  return room.data();
+}
+
+class CountTally final : public Tally {
+ public:
+  using Tally::Tally;
+  using State = int64_t;
+
+ private:
+  bool AddQuickly(const PlacedRows& rows, const uint8_t* wanted) override {
+    Room<uint8_t> room;
+    const uint8_t* counted =
+        arguments().empty() ? wanted
+                            : Both(values().ValidOf(*arguments()[0]), wanted, rows.size(), room);
+    State* counts = states<State>();
+    for (const Run run : rows.runs()) {
+      counts[run.group] += counted == nullptr
+                               ? run.end - run.begin
+                               : simd::CountOnes(run.Of(std::span(counted, rows.size())));
+    }
+    if (!rows.runs().empty()) return true;
+    if (counted == nullptr) {
+#pragma GCC unroll 4
+      for (const uint32_t group : rows.groups) ++counts[group];
+    } else {
+      for (size_t row = 0; row < rows.size(); ++row) counts[rows.groups[row]] += counted[row];
+    }
+    return true;
+  }
+};
+
+// For a function of one argument that skips nulls. T is int64_t or double.
+template <typename T>
+class NumberTally : public Tally {
+ public:
+  using Tally::Tally;
+
+ protected:
+  // Takes only the rows that count, of which there is at least one.
+  virtual void AddNumbers(std::span<const T> numbers, const PlacedRows& rows) = 0;
+
+  bool AddQuickly(const PlacedRows& rows, const uint8_t* wanted) override {
+    const Numbers* numbers = values().NumbersOf(*arguments()[0]);
+    if (numbers == nullptr) return false;
+    const auto all = std::get<std::span<const T>>(std::pair(numbers->integers, numbers->doubles));
+    Room<uint8_t> room;
+    const uint8_t* present = Both(numbers->valid, wanted, rows.size(), room);
+    if (present == nullptr) {
+      AddNumbers(all, rows);
+      return true;
+    }
+    Room<T> kept;
+    Room<uint32_t> groups;
+    size_t count = 0;
+#pragma GCC unroll 4
+    for (size_t row = 0; row < all.size(); ++row) {
+      kept[count] = all[row];
+      groups[count] = rows.groups[row];
+      count += present[row];
+    }
+    if (count > 0) AddNumbers({kept.data(), count}, PlacedRows({groups.data(), count}));
+    return true;
+  }
+};
+
+// The engine's states for a sum and a mean of integers.
+template <typename T>
+struct SumState {
+  bool is_set;
+  T value;
+};
+template <typename T>
+struct MeanState {
+  uint64_t count;
+  T value;
+};
+
+void AddTo(int64_t& total, Int128 amount) { total += static_cast<int64_t>(amount); }
+void AddTo(duck::hugeint_t& total, Int128 amount) {
+  const Int128 sum = ((Int128{total.upper} << 64) | total.lower) + amount;
+  total.lower = static_cast<uint64_t>(sum);
+  total.upper = static_cast<int64_t>(sum >> 64);
+}
+template <typename T>
+void AddTo(SumState<T>& state, Int128 amount, size_t /*rows*/) {
+  state.is_set = true;
+  AddTo(state.value, amount);
+}
+template <typename T>
+void AddTo(MeanState<T>& state, Int128 amount, size_t rows) {
+  state.count += rows;
+  AddTo(state.value, amount);
+}
+
+// Of integers and decimals.
+template <typename StateType>
+class IntegerSumTally final : public NumberTally<int64_t> {
+ public:
+  using NumberTally::NumberTally;
+  using State = StateType;
+
+  void Clear() override {
+    Tally::Clear();
+    may_overflow_ = false;
+  }
+
+ private:
+  // Once a term has needed over 64 bits, the engine must check each addition.
+  bool AddQuickly(const PlacedRows& rows, const uint8_t* wanted) override {
+    may_overflow_ = may_overflow_ || !NumberTally::AddQuickly(rows, wanted);
+    return !may_overflow_;
+  }
+
+  void AddNumbers(simd::Integers numbers, const PlacedRows& rows) override {
+    State* sums = states<State>();
+    for (const Run run : rows.runs())
+      AddTo(sums[run.group], simd::Sum(run.Of(numbers)), run.end - run.begin);
+    if (!rows.runs().empty()) return;
+    const uint32_t* groups = rows.groups.data();
+#pragma GCC unroll 4
+    for (size_t row = 0; row < numbers.size(); ++row) AddTo(sums[groups[row]], numbers[row], 1);
+  }
+
+  bool may_overflow_ = false;
+};
+
+// Each group sums the slices of its terms (simd/slices.h), and its exact state gets those sums only
+// at the end, or when they are full.
+class FloatSumTally final : public NumberTally<double> {
+ public:
+  using State = Powers<1>;
+
+  FloatSumTally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
+      : NumberTally(context, call, values), sliced_(context) {}
+
+  void Clear() override {
+    Tally::Clear();
+    sliced_.clear();
+    terms_ = 0;
+  }
+
+ private:
+  // With a larger share of misfits in a batch, the next may get other cuts.
+  static constexpr size_t kTermsPerMisfitMin = 16;
+
+  void AddNumbers(simd::Doubles terms, const PlacedRows& rows) override {
+    // A change of cuts touches every group, which as many terms must have paid for.
+    if (terms_ + terms.size() > simd::SlicedSum::kTermsMax ||
+        (fits_badly_ && terms_ >= sliced_.size() && simd::Cuts::For(terms) != cuts_)) {
+      Settle();
+    }
+    if (terms_ == 0) cuts_ = simd::Cuts::For(terms);
+    terms_ += terms.size();
+    sliced_.resize(size());
+    size_t misfits = 0;
+    for (const Run run : rows.runs())
+      misfits += simd::AddSlices(run.Of(terms), cuts_, sliced_[run.group]);
+    if (rows.runs().empty())
+      misfits = simd::AddSlices(terms, cuts_, rows.groups.data(), sliced_.data());
+    fits_badly_ = misfits * kTermsPerMisfitMin > terms.size();
+    if (misfits > 0) AddMisfits(terms, rows);
+  }
+
+  [[gnu::flatten]] void AddMisfits(simd::Doubles terms, const PlacedRows& rows) {
+    Room<uint32_t> misfits;
+    for (const uint32_t row : std::span(misfits).first(ListMisfits(terms, cuts_, misfits.data())))
+      states<State>()[rows.groups[row]].Add(terms[row]);
+  }
+
+  [[gnu::flatten]] void Settle() override {
+    for (State* state = states<State>(); const simd::SlicedSum& sliced : sliced_) {
+      state->rows += sliced.terms();
+      state++->sum.AddSliced(sliced, cuts_);
+    }
+    sliced_.clear();
+    terms_ = 0;
+  }
+
+  simd::Cuts cuts_;
+  CountedVector<simd::SlicedSum> sliced_;  // by group
+  size_t terms_ = 0;                       // in all of those
+  bool fits_badly_ = false;
+};
+
+// Of values that are stored as a `Stored`. As in the engine, a NaN is above every number, and the
+// first of two equal values stays.
+template <typename Stored, bool kLeast,
+          typename T = std::conditional_t<std::is_integral_v<Stored>, int64_t, double>>
+class ExtremeTally final : public NumberTally<T> {
+ public:
+  using NumberTally<T>::NumberTally;
+  // The engine's.
+  struct alignas(uint64_t) State {
+    Stored value;
+    bool is_set;
+  };
+
+ private:
+  static bool IsAbove(Stored one, Stored other) {
+    if constexpr (std::is_integral_v<Stored>) return one > other;
+    return !(one <= other) && !std::isnan(other);
+  }
+
+  static void Offer(State& state, T number) {
+    const auto value = static_cast<Stored>(number);
+    if (!state.is_set || (kLeast ? IsAbove(state.value, value) : IsAbove(value, state.value))) {
+      state.value = value;
+      state.is_set = true;
+    }
+  }
+
+  // Empty if it takes the order of the values to tell.
+  static std::optional<T> BestOf(std::span<const T> numbers) {
+    const auto range = simd::RangeOf(numbers);
+    const T best = kLeast ? range.least : range.most;
+    if constexpr (std::is_same_v<T, double>) {
+      if (range.has_nan || best == 0) return std::nullopt;
+    }
+    return best;
+  }
+
+  void AddNumbers(std::span<const T> numbers, const PlacedRows& rows) override {
+    State* bests = this->template states<State>();
+    for (const Run run : rows.runs()) {
+      if (const std::optional<T> best = BestOf(run.Of(numbers))) {
+        Offer(bests[run.group], *best);
+      } else {
+        for (const T number : run.Of(numbers)) Offer(bests[run.group], number);
+      }
+    }
+    if (!rows.runs().empty()) return;
+    const uint32_t* groups = rows.groups.data();
+#pragma GCC unroll 4
+    for (size_t row = 0; row < numbers.size(); ++row) Offer(bests[groups[row]], numbers[row]);
+  }
+};
+
+class Maker {
+ public:
+  Maker(duck::ClientContext& context, const GroupCall& call, RowValues& values)
+      : context_(context), call_(call), values_(values), function_(call.aggregate->function) {}
+
+  // Null for a call that has no quick tally.
+  std::unique_ptr<Tally> Make() const {
+    const std::string& name = function_.name;
+    if (name == "count" || name == "count_star") return Make<CountTally>();
+    if (call_.arguments.size() != 1) return nullptr;
+    if (SumsFirstPowers(function_)) return Make<FloatSumTally>();
+    const duck::LogicalType& type = call_.arguments[0]->return_type;
+    if (!RowValues::HasNumbers(type)) return nullptr;
+    if (name == "min") return Extreme<true>(type);
+    if (name == "max") return Extreme<false>(type);
+    if (!type.IsNumeric() || type.IsFloating() || type.HasAlias()) return nullptr;
+    if (name == "sum" || name == "sum_no_overflow") return IntegerSum<SumState>();
+    return name == "avg" || name == "mean" ? IntegerSum<MeanState>() : nullptr;
+  }
+
+ private:
+  template <typename Quick>
+  std::unique_ptr<Tally> Make() const {
+    if (duck::AlignValue(function_.state_size(function_)) != sizeof(typename Quick::State))
+      return nullptr;
+    return std::make_unique<Quick>(context_, call_, values_);
+  }
+
+  // The engine has chosen 64 bits where the table's bounds show that they will do.
+  template <template <typename> typename State>
+  std::unique_ptr<Tally> IntegerSum() const {
+    auto narrow = Make<IntegerSumTally<State<int64_t>>>();
+    return narrow ? std::move(narrow) : Make<IntegerSumTally<State<duck::hugeint_t>>>();
+  }
+
+  template <bool kLeast>
+  std::unique_ptr<Tally> Extreme(const duck::LogicalType& type) const {
+    if (type != function_.return_type || type.id() == duck::LogicalTypeId::TIME_TZ) return nullptr;
+    switch (type.InternalType()) {
+      case PhysicalType::INT16:
+        return Make<ExtremeTally<int16_t, kLeast>>();
+      case PhysicalType::INT32:
+        return Make<ExtremeTally<int32_t, kLeast>>();
+      case PhysicalType::INT64:
+        return Make<ExtremeTally<int64_t, kLeast>>();
+      case PhysicalType::FLOAT:
+        return Make<ExtremeTally<float, kLeast>>();
+      case PhysicalType::DOUBLE:
+        return Make<ExtremeTally<double, kLeast>>();
+      default:
+        return nullptr;
+    }
+  }
+
+  duck::ClientContext& context_;
+  const GroupCall& call_;
+  RowValues& values_;
+  const duck::AggregateFunction& function_;
+};
+
+}  // namespace
+
+std::unique_ptr<Tally> MakeTally(duck::ClientContext& context, const GroupCall& call,
+                                 RowValues& values) {
+  auto quick = Maker(context, call, values).Make();
+  return quick ? std::move(quick) : std::make_unique<Tally>(context, call, values);
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,61 @@
+// The values of some expressions for one batch of rows.
+//
+// Arithmetic on numbers runs here as vector instructions, on arrays of 64-bit values. Any other
+// step is the engine's. So is any batch in which a step might overflow, divide by zero or give a
+// NaN, so the values and the errors are always those that the engine would give.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "duckdb/parser/expression_map.hpp"
+#include "query/duck.h"
+#include "query/simd/arithmetic.h"
+
+namespace lacuna::query {
+
+// One value for each row. That of a null row means nothing.
+struct Numbers {
+  simd::Integers integers;         // of a decimal or a time, as it is stored
+  simd::Doubles doubles;           // instead, for a FLOAT or a DOUBLE
+  const uint8_t* valid = nullptr;  // 0 for a null and otherwise 1; may be absent if none is null
+};
+
+// For one thread. An expression is computed when it is first asked for, and only once a batch.
+class RowValues {
+ public:
+  class Node;
+
+  explicit RowValues(duck::ClientContext& context);
+  ~RowValues();
+
+  // Equal expressions, and equal parts of them, share a node. `expression` must outlive this.
+  Node& Add(const duck::Expression& expression);
+
+  // Whatever the calls below return lasts until the next batch, and so must `rows`.
+  void Open(duck::DataChunk& rows);
+  duck::Vector& VectorOf(Node& node);
+  // For a type that HasNumbers. Null if a value needs over 64 bits.
+  const Numbers* NumbersOf(Node& node);
+  // As Numbers::valid, for any type.
+  const uint8_t* ValidOf(Node& node);
+  // For a BOOLEAN: 1 where it is true, and 0 where it is false or null.
+  const uint8_t* TruthOf(Node& node);
+
+  static bool HasNumbers(const duck::LogicalType& type);
+
+ private:
+  bool Compute(Node& node);
+  bool ComputeFromIntegers(Node& node);
+  bool Load(Node& node);
+  void NoteNulls(Node& node, const duck::UnifiedVectorFormat& from);
+  simd::Range RangeOf(Node& node);
+
+  duck::ClientContext& context_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  duck::expression_map_t<Node*> by_expression_;
+  duck::DataChunk* rows_ = nullptr;
+};
+
+}  // namespace lacuna::query

@@ -1,0 +1,34 @@
+// Which of the engine's functions and casts RowValues computes itself.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "query/duck.h"
+#include "query/simd/arithmetic.h"
+
+namespace lacuna::query {
+
+// The topmost step of an expression, in terms of the values as they are stored.
+struct Step {
+  enum class Kind : uint8_t {
+    kEngines,
+    kArithmetic,  // `op`, of two operands
+    kScale,       // times `constant`, which is 1 for doubles
+    kToDouble,    // an integer over `constant`
+    kQuotient,    // by `constant`, if no operand is negative
+    kRemainder,   // likewise
+  };
+
+  Kind kind = Kind::kEngines;
+  std::vector<const duck::Expression*> operands;
+  simd::Operator op = simd::Operator::kAdd;
+  int64_t constant = 1;
+  // It is the engine's for a batch in which an integer operand or result may be outside these.
+  simd::Range operand_limits = {INT64_MIN, INT64_MAX};
+  simd::Range limits = {INT64_MIN, INT64_MAX};
+};
+
+Step StepOf(const duck::Expression& expression);
+
+}  // namespace lacuna::query

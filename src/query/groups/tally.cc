@@ -1,0 +1,100 @@
+#include "query/groups/tally.h"
+
+#include <algorithm>
+#include <array>
+
+namespace lacuna::query {
+namespace {
+
+// The addresses of a vector's worth of states, as the engine's functions take them.
+class Pointers {
+ public:
+  // NOLINTNEXTLINE(*-member-init): the engine reads only those that are set
+  Pointers(size_t count, const auto& address_of) {
+    for (size_t i = 0; i < count; ++i) addresses_[i] = address_of(i);
+  }
+
+  duck::Vector& vector() { return vector_; }
+
+ private:
+  std::array<duck::const_data_ptr_t, STANDARD_VECTOR_SIZE> addresses_;
+  duck::Vector vector_{duck::LogicalType::POINTER, duck::data_ptr_cast(&addresses_)};
+};
+
+}  // namespace
+
+Tally::Tally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
+    : aggregate_(*call.aggregate),
+      values_(values),
+      words_(context),
+      arena_(duck::BufferAllocator::Get(context)) {
+  for (const duck::Expression* argument : call.arguments)
+    arguments_.push_back(&values.Add(*argument));
+  if (call.filter != nullptr) filter_ = &values.Add(*call.filter);
+  const duck::AggregateFunction& function = aggregate_.function;
+  blank_.resize(duck::AlignValue(function.state_size(function)) / sizeof(uint64_t));
+  function.initialize(function, duck::data_ptr_cast(blank_.data()));
+}
+
+void Tally::Grow(size_t groups) {
+  if (groups <= size_) return;
+  const size_t each = blank_.size();
+  if (words_.size() < groups * each) words_.resize(groups * each);
+  uint64_t* const fresh = words_.data() + (size_ * each);
+  const size_t words = (groups - size_) * each;
+  std::ranges::copy(blank_, fresh);
+  for (size_t done = each; done < words; done *= 2)
+    std::copy_n(fresh, std::min(done, words - done), fresh + done);
+  size_ = groups;
+}
+
+void Tally::Add(const PlacedRows& rows) {
+  const uint8_t* wanted = filter_ != nullptr ? values_.TruthOf(*filter_) : nullptr;
+  if (!AddQuickly(rows, wanted)) AddByEngine(rows, wanted);
+}
+
+void Tally::AddByEngine(const PlacedRows& rows, const uint8_t* wanted) {
+  std::vector<duck::Vector> inputs;
+  inputs.reserve(arguments_.size());
+  for (RowValues::Node* argument : arguments_) inputs.emplace_back(values_.VectorOf(*argument));
+  size_t count = rows.size();
+  duck::SelectionVector chosen;
+  if (wanted != nullptr) {
+    chosen.Initialize(rows.size());
+    count = 0;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      chosen.set_index(count, row);
+      count += wanted[row];
+    }
+    if (count == 0) return;
+    for (duck::Vector& input : inputs) input.Slice(chosen, count);
+  }
+  const duck::AggregateFunction& function = aggregate_.function;
+  duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
+  if (rows.runs().size() == 1 && function.simple_update != nullptr) {
+    function.simple_update(inputs.data(), data, inputs.size(), StateOf(rows.groups[0]), count);
+    return;
+  }
+  Pointers targets(count, [&](size_t i) { return StateOf(rows.groups[chosen.get_index(i)]); });
+  function.update(inputs.data(), data, inputs.size(), targets.vector(), count);
+}
+
+void Tally::Merge(duck::const_data_ptr_t states, std::span<const uint32_t> groups) {
+  Pointers sources(groups.size(), [&](size_t i) { return states + (i * width()); });
+  Pointers targets(groups.size(), [&](size_t i) { return StateOf(groups[i]); });
+  duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
+  aggregate_.function.combine(sources.vector(), targets.vector(), data, groups.size());
+}
+
+duck::const_data_ptr_t Tally::Finish() {
+  Settle();
+  return StateOf(0);
+}
+
+void Tally::Finalize(duck::const_data_ptr_t states, size_t count, duck::Vector& out) {
+  Pointers sources(count, [&](size_t i) { return states + (i * width()); });
+  duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
+  aggregate_.function.finalize(sources.vector(), data, out, count, 0);
+}
+
+}  // namespace lacuna::query

@@ -1,0 +1,196 @@
+#include "query/simd/arithmetic.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <functional>
+#include <limits>
+
+#include "query/simd/clones.h"
+
+namespace lacuna::query::simd {
+namespace {
+
+// A sum with this is rounded to a whole number, which its low bits then hold. Before AVX-512 there
+// is no other way to convert several 64-bit integers at once.
+constexpr double kRounder = 0x1.8p52;
+constexpr auto kRounderBits = std::bit_cast<int64_t>(kRounder);
+
+double ToDouble(int64_t small) { return std::bit_cast<double>(small + kRounderBits) - kRounder; }
+int64_t ToInteger(double small) { return std::bit_cast<int64_t>(small + kRounder) - kRounderBits; }
+
+template <typename T>
+void GatherAny(const T* __restrict entries, std::span<const uint32_t> codes, T* __restrict out) {
+#pragma GCC unroll 4
+  for (size_t i = 0; i < codes.size(); ++i) out[i] = entries[codes[i]];
+}
+
+template <typename T>
+void CoverAny(const uint8_t* __restrict valid, T cover, std::span<T> values) {
+  for (size_t i = 0; i < values.size(); ++i) {
+    const int64_t keeps = -int64_t{valid[i]};
+    values[i] = std::bit_cast<T>((std::bit_cast<int64_t>(values[i]) & keeps) |
+                                 (std::bit_cast<int64_t>(cover) & ~keeps));
+  }
+}
+
+auto WithOperator(Operator op, const auto& run) {
+  if (op == Operator::kAdd) return run(std::plus());
+  if (op == Operator::kSubtract) return run(std::minus());
+  if (op == Operator::kMultiply) return run(std::multiplies());
+  return run(std::divides());
+}
+
+// The rounded quotient is the true one or one more, and the product is exact.
+void Divide(Integers values, int64_t base, int64_t divisor, const auto& give) {
+  const auto by = static_cast<double>(divisor);
+  const double inverse = 1 / by;
+  for (size_t i = 0; i < values.size(); ++i) {
+    const double value = ToDouble(values[i] - base);
+    const double quotient = ((value * inverse) + kRounder) - kRounder;
+    const double rest = value - (quotient * by);
+    give(i, rest < 0 ? quotient - 1 : quotient, rest < 0 ? rest + by : rest);
+  }
+}
+
+// Integers that are in the order of the doubles, with a NaN beyond either infinity.
+int64_t Flip(int64_t bits) { return bits ^ ((bits >> 63) & std::numeric_limits<int64_t>::max()); }
+
+}  // namespace
+
+LACUNA_CLONED void Gather(const int64_t* entries, std::span<const uint32_t> codes, int64_t* out) {
+  GatherAny(entries, codes, out);
+}
+
+LACUNA_CLONED void Gather(const double* entries, std::span<const uint32_t> codes, double* out) {
+  GatherAny(entries, codes, out);
+}
+
+LACUNA_CLONED Range RangeOf(Integers values) {
+  int64_t least = values[0];
+  int64_t most = values[0];
+  for (const int64_t value : values) {
+    least = std::min(least, value);
+    most = std::max(most, value);
+  }
+  return {least, most};
+}
+
+LACUNA_CLONED DoubleRange RangeOf(Doubles values) {
+  int64_t least = std::numeric_limits<int64_t>::max();
+  int64_t most = std::numeric_limits<int64_t>::min();
+  for (const double value : values) {
+    const int64_t ordered = Flip(std::bit_cast<int64_t>(value));
+    least = std::min(least, ordered);
+    most = std::max(most, ordered);
+  }
+  const auto low = std::bit_cast<double>(Flip(least));
+  const auto high = std::bit_cast<double>(Flip(most));
+  return {low, high, std::isnan(low) || std::isnan(high)};
+}
+
+LACUNA_CLONED format::Int128 Sum(Integers values) {
+  // The low halves' sum is what the wrapped sum has beyond the high halves'.
+  uint64_t wrapped = 0;
+  uint64_t highs = 0;
+  constexpr uint64_t kBias = uint64_t{1} << 63;
+  for (const int64_t value : values) {
+    const uint64_t biased = static_cast<uint64_t>(value) ^ kBias;
+    wrapped += biased;
+    highs += biased >> 32;
+  }
+  return (format::Int128{highs} << 32) + (wrapped - (highs << 32)) -
+         (format::Int128{kBias} * values.size());
+}
+
+LACUNA_CLONED void Apply(Operator op, Integers left, const int64_t* right,
+                         int64_t* __restrict out) {
+  WithOperator(op, [&](auto apply) {
+    for (size_t i = 0; i < left.size(); ++i) out[i] = apply(left[i], right[i]);
+  });
+}
+
+LACUNA_CLONED void Scale(Integers values, int64_t factor, int64_t* __restrict out) {
+  for (size_t i = 0; i < values.size(); ++i) out[i] = values[i] * factor;
+}
+
+LACUNA_CLONED bool Apply(Operator op, Doubles left, const double* right, const uint8_t* valid,
+                         double* __restrict out) {
+  const auto run = [&](auto apply, auto keeps) {
+    int64_t infinite = 0;
+    for (size_t i = 0; i < left.size(); ++i) {
+      const double result = apply(left[i], right[i]);
+      out[i] = keeps(i) ? result : 0;
+      infinite |= int64_t{!(std::abs(out[i]) <= std::numeric_limits<double>::max())};
+    }
+    return infinite == 0;
+  };
+  return WithOperator(op, [&](auto apply) {
+    return valid == nullptr ? run(apply, [](size_t) { return true; })
+                            : run(apply, [valid](size_t i) { return valid[i] != 0; });
+  });
+}
+
+LACUNA_CLONED void ToDoubles(Integers values, double divisor, double* __restrict out) {
+  if (divisor == 1) {
+    for (size_t i = 0; i < values.size(); ++i) out[i] = ToDouble(values[i]);
+  } else {
+    for (size_t i = 0; i < values.size(); ++i) out[i] = ToDouble(values[i]) / divisor;
+  }
+}
+
+LACUNA_CLONED void Quotients(Integers values, int64_t base, int64_t divisor,
+                             int64_t* __restrict out) {
+  const int64_t below = base / divisor;
+  Divide(values, base, divisor,
+         [&](size_t i, double quotient, double) { out[i] = below + ToInteger(quotient); });
+}
+
+LACUNA_CLONED void Remainders(Integers values, int64_t base, int64_t divisor,
+                              int64_t* __restrict out) {
+  Divide(values, base, divisor, [&](size_t i, double, double rest) { out[i] = ToInteger(rest); });
+}
+
+LACUNA_CLONED bool ReadBits(const uint64_t* bits, const uint32_t* codes, std::span<uint8_t> out) {
+  using Half [[gnu::may_alias]] = uint32_t;
+  const auto* __restrict halves = reinterpret_cast<const Half*>(bits);
+  uint8_t* __restrict bytes = out.data();
+  const auto read = [&](auto place) {
+    uint32_t all = 1;
+    for (uint32_t i = 0; i < out.size(); ++i) {
+      const uint32_t bit = (halves[place(i) / 32] >> (place(i) % 32)) & 1;
+      bytes[i] = static_cast<uint8_t>(bit);
+      all &= bit;
+    }
+    return all != 0;
+  };
+  return codes == nullptr ? read([](uint32_t i) { return i; })
+                          : read([codes](uint32_t i) { return codes[i]; });
+}
+
+LACUNA_CLONED void Both(std::span<const uint8_t> one, const uint8_t* other,
+                        uint8_t* __restrict out) {
+  for (size_t i = 0; i < one.size(); ++i) out[i] = one[i] & other[i];
+}
+
+LACUNA_CLONED uint32_t CountOnes(std::span<const uint8_t> bytes) {
+  uint32_t count = 0;
+  for (const uint8_t byte : bytes) count += byte;
+  return count;
+}
+
+LACUNA_CLONED void Cover(const uint8_t* valid, int64_t cover, std::span<int64_t> values) {
+  CoverAny(valid, cover, values);
+}
+
+LACUNA_CLONED void Cover(const uint8_t* valid, double cover, std::span<double> values) {
+  CoverAny(valid, cover, values);
+}
+
+LACUNA_CLONED size_t CountChanges(std::span<const uint32_t> values) {
+  uint32_t changes = 0;
+  for (size_t i = 1; i < values.size(); ++i) changes += uint32_t{values[i] != values[i - 1]};
+  return changes;
+}
+
+}  // namespace lacuna::query::simd

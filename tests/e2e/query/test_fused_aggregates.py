@@ -1,0 +1,172 @@
+"""Our operator for the aggregates of a scan gives the bits that the engine's own plan gives."""
+
+import os
+import random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from harness.cluster import Cluster
+from support.mixed_table import publish_mixed
+from support.sql import QueryFailed, ask, publish_rows
+
+SEEDS = int(os.environ.get("LACUNA_FUSED_SEEDS", 6))
+QUERIES_PER_SEED = 25
+EXACT = (
+    *("tiny", "short", "lot", "count", "size", "big", "strike", "premium", "wide", "id"),
+    *("epoch_ns(ts)", "epoch_us(ts)", "epoch_ms(zoned)", "epoch_ms(micros)", "epoch_us(micros)"),
+    *("3", "-7", "0.25", "1000000007"),
+)
+FLOATS = ("price", "bid", "noise", "odd", "ratio", "0.1::DOUBLE")
+TYPES = ("DOUBLE", "BIGINT", "HUGEINT", "INTEGER", "DECIMAL(18, 5)", "DECIMAL(38, 6)", "FLOAT")
+ORDERED = ("ts", "zoned", "micros", "millis", "day", "flag", "ts - micros")
+KEYS = (
+    *("symbol", "symbol", "name", "upper(symbol)", "flag", "tiny", "day", "strike", "size"),
+    *("time_bucket(INTERVAL 5 MINUTE, ts)", "date_trunc('hour', zoned)", "id // 5000", "lot % 7"),
+    *("floor(bid / 500)", "isnan(odd)", "round(ratio, 1)", "(tiny * 3)::HUGEINT", "short // 999"),
+    *("abs(round(odd))", "to_days(tiny * 30) - to_months(lot % 2)", "7 + tiny * 0"),
+)
+TESTS = (
+    *("size > 200", "price < 100", "flag", "name IS NULL", "symbol = 'S1'", "bid < price - 0.005"),
+    *("name >= 'option 5'", "id BETWEEN 30000 AND 140000", "tiny IN (1, 3)", "id % 1000 = 7"),
+    *("premium IS NOT NULL", "symbol <> 'S2' AND lot > 100", "size < 0 OR odd > 9"),
+)
+
+
+def number(draw, depth):
+    if depth == 0 or draw.random() < 0.3:
+        return draw.choice(draw.choice([EXACT, EXACT, FLOATS]))
+    one, other = number(draw, depth - 1), number(draw, depth - 1)
+    forms = [
+        *(f"({one} {sign} {other})" for sign in "+-*/+-*"),
+        f"({one} {draw.choice(['%', '//'])} {draw.choice([1, 7, 1000, 10**6, 10**15 + 1, -3])})",
+        f"({one})::{draw.choice(TYPES)}",
+        f"abs({one})",
+        f"CASE WHEN {draw.choice(TESTS)} THEN {one} END",
+    ]
+    return draw.choice(forms)
+
+
+def aggregate(draw):
+    value = number(draw, draw.choice([0, 1, 1, 2, 3]))
+    # Which of 0.0 and -0.0 the engine's plan gives goes by its threads.
+    end = draw.choice(["min({})", "max({})"])
+    forms = [
+        *(f"{name}({value})" for name in ("sum", "sum", "sum", "avg", "avg", "count")),
+        end.format(value) + " + 0",
+        end.format(value) + " + 0",
+        end.format(draw.choice(ORDERED[:-1])),
+        f"count({draw.choice(['*', 'name', *ORDERED])})",
+        draw.choice(["stddev(price)", "corr(bid, size)", "bool_or(flag)", "arg_max(lot, id)"]),
+    ]
+    call = draw.choice(forms)
+    if draw.random() < 0.2:
+        head, tail = (call[:-4], " + 0") if call.endswith(" + 0") else (call, "")
+        call = f"{head} FILTER ({draw.choice(TESTS)}){tail}"
+    return call
+
+
+def query(draw):
+    keys = draw.sample(KEYS, draw.choice([0, 0, 1, 1, 1, 2, 2, 3]))
+    # Equal intervals can be spelled differently, and either plan may keep either spelling.
+    shown = [f"epoch({key})" if key.startswith("to_days") else key for key in keys]
+    calls = [aggregate(draw) for _ in range(draw.randint(1, 4))]
+    sql = f"SELECT {', '.join([*shown, *calls])} FROM {{t}}"
+    if draw.random() < 0.4:
+        sql += f" WHERE {draw.choice(TESTS)}"
+    return sql + (f" GROUP BY {', '.join(keys)} ORDER BY {', '.join(keys)}" if keys else "")
+
+
+def bits(answer):
+    """A NaN's sign is left out, since a sum of several does not keep it."""
+    columns = []
+    for column in answer.columns:
+        if pa.types.is_floating(column.type):
+            values = column.cast(pa.float64()).fill_null(-1.5).to_numpy()
+            column = pa.chunked_array([np.where(np.isnan(values), np.nan, values).view(np.int64)])
+        columns.append(column)
+    return answer.schema.types, columns
+
+
+def outcome(host, sql):
+    try:
+        return bits(ask(host, sql))
+    except QueryFailed as failure:
+        assert "internal" not in str(failure).lower()
+        return None
+
+
+def by_engine(table):
+    """No partial is made of rows that have passed a LIMIT."""
+    return f"(FROM {table} LIMIT 1000000000)"
+
+
+def reuses_partials(host, sql):
+    host.query(sql)
+    return host.query(f"SELECT *, 1 FROM ({sql})")["stats"]["reuse"]["row_groups"] > 0
+
+
+@pytest.fixture(scope="module")
+def host(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fused")
+    with Cluster(folder / "cluster", threads=3) as cluster:
+        publish_mixed(cluster, folder, "kept", "--keep-encoding")
+        publish_mixed(cluster, folder, "marked")
+        cluster.publish("marked", "--delete-where=id % 97 = 0 OR id BETWEEN 50000 AND 56000")
+        yield cluster.host
+    assert not cluster.crashes()
+
+
+def test_only_one_of_the_two_forms_takes_our_operator(host):
+    sql = "SELECT tiny, sum(price * size) FROM {} GROUP BY tiny"
+    tables = ("kept", "marked", by_engine("kept"))
+    assert [reuses_partials(host, sql.format(table)) for table in tables] == [True, True, False]
+
+
+@pytest.mark.parametrize("table", ["kept", "marked"])
+@pytest.mark.parametrize("seed", range(SEEDS))
+def test_generated_queries_have_the_same_bits_or_both_fail(host, table, seed):
+    draw, answered = random.Random(f"{table} {seed}"), 0
+    for sql in (query(draw) for _ in range(QUERIES_PER_SEED)):
+        right = outcome(host, sql.format(t=by_engine(table)))
+        assert outcome(host, sql.format(t=table)) == right, sql
+        answered += right is not None
+    assert answered > QUERIES_PER_SEED / 2
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "sum(big * big)",
+        "sum(short * short)",
+        "max(lot * lot * 2)",
+        "sum(big::INTEGER)",
+        "sum(premium::DECIMAL(6, 4))",
+        "sum((big + 4611686018427387904) * 2)",
+    ],
+)
+def test_an_overflow_fails_as_in_the_engine(host, call):
+    with pytest.raises(QueryFailed, match="(?i)overflow|out of range|could not cast"):
+        ask(host, f"SELECT symbol, {call} FROM kept GROUP BY symbol")
+
+
+def test_a_group_and_an_extreme_keep_the_first_of_two_zeros(shared_cluster, tmp_path):
+    zeros = np.tile([[-0.0, 0.0], [0.0, -0.0]], 3000).ravel()
+    rows = pa.table({"k": np.repeat([0, 1], 6000), "x": zeros})
+    for name, order in ("runs", slice(None)), ("mixed", np.arange(12_000).reshape(2, -1).T.ravel()):
+        table = rows.take(np.arange(12_000)[order])
+        publish_rows(shared_cluster, tmp_path, name, table, row_group_size=5000)
+        answer = ask(shared_cluster.host, f"SELECT x, min(x), max(x), k FROM {name} GROUP BY k, x")
+        signs = [np.signbit(column).tolist() for column in answer.sort_by("k").columns[:3]]
+        assert signs == [[True, False]] * 3
+
+
+def test_a_row_group_of_more_terms_than_a_sliced_sum_holds(shared_cluster, tmp_path):
+    count, largest = 1_200_000, np.nextafter(2.0**46, 0)
+    terms = np.where(np.arange(count) < 4000, 100.5, largest)
+    rows = pa.table({"k": np.arange(count) % 64 == 0, "x": terms})
+    publish_rows(shared_cluster, tmp_path, "long", rows, row_group_size=count - 10)
+    for sql in "SELECT sum(x) FROM {}", "SELECT k, avg(x) FROM {} GROUP BY k ORDER BY k":
+        answers = (ask(shared_cluster.host, sql.format(t)) for t in ("long", by_engine("long")))
+        assert bits(next(answers)) == bits(next(answers))
