@@ -1,7 +1,6 @@
 """How soon the hosts that listen at one origin hear of a publish, and what it costs the origin."""
 
 import argparse
-import json
 import resource
 import selectors
 import tempfile
@@ -14,8 +13,9 @@ import pyarrow.parquet as pq
 
 from bench.figures import percentile, print_table
 from harness.cluster import Cluster
-from harness.program import wait_until
-from harness.tier import OriginConnection, metric, tls_context
+from harness.streams import Stream, Type
+from harness.tier import OriginConnection, tls_context
+from harness.tokens import number_of
 
 
 def publish(cluster: Cluster, folder: Path, number: int) -> str:
@@ -24,52 +24,43 @@ def publish(cluster: Cluster, folder: Path, number: int) -> str:
     return cluster.publish("ticks", path)
 
 
-def current_marks(link: OriginConnection) -> dict[str, object]:
-    """With these, an origin answers a heartbeat only once it has news of a table."""
-    unknown = {"revocations": "", "membership": 0, "drops": 0}
-    reply = link.post("/v1/heartbeat", notices={"listener": "", "tables": {}}, marks=unknown)
-    return dict(reply["marks"])
-
-
-def arrival_times(links: list[OriginConnection]) -> list[float]:
-    """The replies are left unread, since decrypting them here would take longer than sending."""
+def arrival_times(streams: list[Stream], since: str) -> list[float]:
+    """When each stream brought the version after that one."""
     times: list[float] = []
     with selectors.DefaultSelector() as selector:
-        for link in links:
-            selector.register(link.sock, selectors.EVENT_READ)
-        while len(times) < len(links):
-            ready = selector.select()
-            times += [time.time()] * len(ready)
+        for stream in streams:
+            selector.register(stream.socket, selectors.EVENT_READ, stream)
+        while len(times) < len(streams):
+            ready, now = selector.select(), time.time()
             for key, _ in ready:
-                selector.unregister(key.fileobj)
+                message = next(iter(key.data))
+                if message.type == Type.HEADS:
+                    assert number_of(message.heads()["ticks"]) == number_of(since) + 1
+                    times.append(now)
+                    selector.unregister(key.fileobj)
     return times
 
 
 def measure(folder: Path, listeners: int, rounds: int) -> dict[str, object]:
     with Cluster(folder / "cluster", origins=3) as cluster, ThreadPoolExecutor(1) as pool:
         origin, context = cluster.origin, tls_context(cluster.host.config)
-        links = [OriginConnection(origin, context) for _ in range(listeners)]
         token = publish(cluster, folder, 0)
-        for link in links:
-            link.post("/v1/tables/ticks/head")
-        marks = current_marks(links[0])
+        link = OriginConnection(origin, context)
+        link.post("/v1/tables/ticks/head")
+        streams = [Stream.open(origin.address, context) for _ in range(listeners)]
+        for stream in streams:
+            stream.listen({"ticks": None})
+            assert stream.next(Type.HEADS).heads() == {"ticks": token}
         delays = []
         cpu_before = origin.cpu_seconds()
         for number in range(1, rounds + 1):
-            cursor = {"head": token, "follows": True, "spreads": {}}
-            for index, link in enumerate(links):
-                notices = {"listener": str(index), "tables": {"ticks": cursor}}
-                request = {"notices": notices, "marks": marks}
-                link.request("POST", "/v1/heartbeat", json.dumps(request).encode())
-            wait_until(lambda: metric(origin, "listeners") == listeners, "all to listen")
-            arrivals = pool.submit(arrival_times, links)
+            for stream in streams:
+                stream.send(Type.PULSE)
+            arrivals = pool.submit(arrival_times, streams, token)
             token = publish(cluster, folder, number)
             times = arrivals.result()
-            replies = [json.load(link.getresponse())["notices"] for link in links]
-            heard = {reply["tables"]["ticks"]["head"] for reply in replies}
-            assert heard == {token}
             # The committing origin takes this time just before it moves the head.
-            committed = links[0].post("/v1/tables/ticks/head")["head"]["time_ms"] / 1000
+            committed = link.post("/v1/tables/ticks/head")["head"]["time_ms"] / 1000
             delays += [each - committed for each in times]
         return {
             "hosts at one origin": listeners,

@@ -3,6 +3,7 @@
 
 #include "fuzzer.h"
 #include "net/column_wire.h"
+#include "net/frames/message.h"
 #include "net/notice_wire.h"
 #include "net/preview.h"
 #include "net/restore_wire.h"
@@ -41,6 +42,10 @@ void CheckBulk(std::string_view input) {
     }
   }
   Previewed().Keep(input);
+  std::ignore = frames::MessageParser(kDecompressedBytesMax).Take(input);
+  if (const auto frame = frames::Frame::Parse(std::string(input)); frame.ok()) {
+    LACUNA_CHECK(frames::Cut(*frame, {})->columns().empty());
+  }
   if (const auto names = DecodeColumnNames(input)) {
     LACUNA_CHECK(DecodeColumnNames(EncodeColumnNames(*names).value_or("")) == names);
   }

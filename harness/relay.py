@@ -7,6 +7,8 @@ import contextlib
 import http.client
 import http.server
 import json
+import select
+import socket
 import ssl
 import threading
 import time
@@ -46,6 +48,24 @@ def _pass_on_as_it_comes(
         handler.wfile.write(b"0\r\n\r\n")
     except http.client.IncompleteRead:  # The origin has stopped.
         handler.close_connection = True
+
+
+def _pass_on_both_ways(first: ssl.SSLSocket, second: ssl.SSLSocket) -> None:
+    """Until either end closes."""
+    ends = {first: second, second: first}
+    while True:
+        ready = [end for end in ends if end.pending()] or select.select(list(ends), [], [])[0]
+        for end in ready:
+            end.setblocking(False)  # What has come may be no more than TLS's own messages.
+            try:
+                piece = end.recv(1 << 16)
+            except ssl.SSLWantReadError:
+                continue
+            finally:
+                end.setblocking(True)
+            if not piece:
+                return
+            ends[end].sendall(piece)
 
 
 class Relay:
@@ -116,6 +136,9 @@ class Relay:
 
     def _forward(self, handler: http.server.BaseHTTPRequestHandler) -> None:
         call = handler.path.rsplit("/", 1)[-1]
+        if call == "stream":
+            self._pass_on_stream(handler)
+            return
         request = handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
         if call == "heads":
             asked = json.loads(request)
@@ -146,6 +169,19 @@ class Relay:
                 ended.set()
         if reply:
             self._send(call, reply, handler)
+
+    def _pass_on_stream(self, handler: http.server.BaseHTTPRequestHandler) -> None:
+        """It is neither listed nor spoiled."""
+        handler.close_connection = True
+        if refusal := self.refuse.get("stream"):
+            self._send("stream", refusal, handler)
+            return
+        host, port = self._origin.rsplit(":", 1)
+        fields = "".join(f"{name}: {value}\r\n" for name, value in handler.headers.items())
+        with self._client_tls.wrap_socket(socket.create_connection((host, int(port)))) as origin:
+            origin.sendall(f"{handler.requestline}\r\n{fields}\r\n".encode())
+            origin.sendall(handler.rfile.read1())  # What was read together with the head.
+            _pass_on_both_ways(handler.connection, origin)
 
     def _ask(
         self, call: str, request: bytes, handler: http.server.BaseHTTPRequestHandler

@@ -35,6 +35,7 @@
 #include "host/run/precomputer.h"
 #include "host/run/queries.h"
 #include "host/spill_account.h"
+#include "host/stream/streamer.h"
 #include "host/summary.h"
 #include "host/wire/long_heads.h"
 #include "host/wire/request_memory.h"
@@ -52,6 +53,7 @@ constexpr Duration kThreadsWaitMax = std::chrono::seconds(10);
 constexpr Duration kThreadsPause = std::chrono::milliseconds(250);
 constexpr uint64_t kRequestBytesMax = uint64_t{2} << 30;
 constexpr uint64_t kShelfBytesMax = uint64_t{1} << 30;
+constexpr uint64_t kFramesBytesMax = uint64_t{256} << 20;
 constexpr size_t kThreadsBesideQueries = 32;
 constexpr size_t kQueriesMax = kQueriesRunningMax + kQueriesStalledMax;
 // A head check, a timer, a sender, and a few calls of its worker.
@@ -129,7 +131,9 @@ class RunningHost final : public Host {
     options.filler.peers.knows_revocations = [this] { return heartbeat_->InTouch(); };
     LACUNA_ASSIGN(filler_, fill::Filler::Create(*mirror_, *tier_, options.filler));
     later_fills_.emplace(file_system, options.data / "backlog", *mirror_, *filler_);
-    heads_.emplace(*mirror_, *tier_, *filler_);
+    inbox_.emplace(*mirror_, std::min(memory / 32, kFramesBytesMax));
+    streamer_ = stream::Streamer::Start(*tier_, notices_, *inbox_, options.filler.peers);
+    heads_.emplace(*mirror_, *tier_, *filler_, *streamer_);
     newest_versions_.emplace(*mirror_, *filler_, heads_->heard());
     pin_keeper_.emplace(*mirror_, *filler_, *heads_);
     LACUNA_TRY(OpenFollower(file_system, options));
@@ -174,7 +178,8 @@ class RunningHost final : public Host {
 
  private:
   // Of the memory, 1/8 may go to cached metadata, 1/32 to each scan's footers, 1/32 to the
-  // shelf and 5/8 to the engine. The rest is for requests, transfers and results on their way.
+  // shelf, 1/32 to frames and 5/8 to the engine. The rest is for requests, transfers and results on
+  // their way.
   Status OpenMirror(FileSystem& file_system, const HostOptions& options, uint64_t memory) {
     mirror::Options settings{.folder = options.data, .budget_bytes = options.disk_budget_bytes};
     settings.frees_whole_extents = mirror::FreesWholeExtents(options.data);
@@ -201,7 +206,7 @@ class RunningHost final : public Host {
     const auto fetched = [this](const std::string& table) { precomputer_.NoteFetched(table); };
     LACUNA_ASSIGN(
         follower_,
-        follow::Follower::Open(file_system, *mirror_, filler_->Ahead(), notices_,
+        follow::Follower::Open(file_system, *mirror_, filler_->Ahead(), notices_, *inbox_,
                                {options.follow, options.fetch_limit_bytes, options.data / "follows",
                                 options.data / "habits", heard_of, fetch, fetched}));
     return {};
@@ -282,6 +287,8 @@ class RunningHost final : public Host {
   std::optional<Heartbeat> heartbeat_;
   std::unique_ptr<fill::Filler> filler_;
   std::optional<fill::LaterFills> later_fills_;
+  std::optional<stream::Inbox> inbox_;
+  std::unique_ptr<stream::Streamer> streamer_;
   std::optional<Heads> heads_;
   std::optional<NewestVersions> newest_versions_;
   std::optional<PinKeeper> pin_keeper_;

@@ -1,6 +1,7 @@
-// How hosts hear of publishes, of the files that a publish is spreading before its commit, and of
-// changes to the tier. The calls are JSON by POST, answered from an origin's memory. All of it is
-// hints: a version is still confirmed by a head check, and bytes by their hashes.
+// How hosts hear of the files that a publish is spreading before its commit, and of changes to the
+// tier. New heads come on a stream (frames/message.h). The calls are JSON by POST, answered from an
+// origin's memory. All of it is hints: a version is still confirmed by a head check, and bytes by
+// their hashes.
 #pragma once
 
 #include <chrono>
@@ -80,7 +81,6 @@ struct TableCursor {
   bool follows = false;  // Otherwise it is told of no spread.
   std::map<std::string, SpreadProgress> spreads;
   std::vector<uint32_t> columns;  // The marks of those that it expects to read of the next publish.
-  uint64_t rest_ms = 0;           // For so long, a new head alone is no news.
 };
 
 struct NoticeRequest {
@@ -89,6 +89,7 @@ struct NoticeRequest {
 };
 
 struct TableNews {
+  // It tells whether a spread that has ended was committed. A new head alone ends no wait.
   std::optional<format::Token> head;
   std::vector<SpreadNews> spreads;  // One that is not listed has ended.
 };
@@ -127,7 +128,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadNews, id, first, files, replaces, repla
 LACUNA_GROWN_JSON(SpreadRequest, (table, news, lasts_s, left_open), committed)
 LACUNA_GROWN_JSON(SpreadReply, (files, hosts_fetching), followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadProgress, known, done, held)
-LACUNA_GROWN_JSON(TableCursor, (head, follows, spreads), columns, rest_ms)
+LACUNA_GROWN_JSON(TableCursor, (head, follows, spreads), columns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeRequest, listener, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableNews, head, spreads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeReply, tables)

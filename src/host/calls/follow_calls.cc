@@ -37,7 +37,8 @@ Result<format::Token> ConfirmLatest(const Call& call, const std::string& table,
   if (after && after->table == table) ancestors.push_back(*after);
   while (true) {
     const net::Limit limit{After(kConfirmTimeout), call.stop};
-    LACUNA_ASSIGN(const auto latest, heads.PinLatest({&table, 1}, limit, nullptr, ancestors));
+    LACUNA_ASSIGN(const auto latest, heads.PinLatest({&table, 1}, limit, nullptr, ancestors,
+                                                     Heads::Way::kStreamIfAny));
     // It counts as an answer, so that none from an older version follows it.
     const format::Token& token = latest.front().token;
     if (after && token != after && !heads.holds().AwaitReruns(token, deadline, call.stop))

@@ -5,6 +5,7 @@
 #include "host/pin_keeper.h"
 #include "host/pool/pool.h"
 #include "host/spill_account.h"
+#include "host/stream/streamer.h"
 
 namespace lacuna::host {
 namespace {
@@ -66,6 +67,7 @@ std::vector<Figure> Figures(const Parts& parts) {
   constexpr auto kCounter = Figure::Kind::kCounter;
   const mirror::Usage usage = parts.mirror.usage();
   const fill::FillCounters fills = parts.filler.counters();
+  const stream::Traffic& frames = parts.heads.streamer().inbox().traffic();
   const PoolUsage workers = parts.workers.usage();
   return {
       {"held_chunks", kGauge, usage.held.chunks, "Chunks held"},
@@ -73,13 +75,21 @@ std::vector<Figure> Figures(const Parts& parts) {
       {"footer_bytes", kGauge, usage.footer_bytes, "Bytes of the footers held"},
       {"disk_bytes", kGauge, usage.used_bytes, "Disk space in use or reserved"},
       {"disk_budget", kGauge, usage.budget_bytes, "The limit on disk space"},
-      {"chunk_bytes_from_origins", kCounter, fills.chunk_bytes_from_origins, "From origins"},
-      {"chunk_bytes_from_peers", kCounter, fills.chunk_bytes_from_peers, "From other hosts"},
+      {"chunk_bytes_from_origins", kCounter,
+       fills.chunk_bytes_from_origins + frames.chunk_bytes_from_origins, "From origins"},
+      {"chunk_bytes_from_peers", kCounter,
+       fills.chunk_bytes_from_peers + frames.chunk_bytes_from_relays, "From other hosts"},
       {"chunk_bytes_carried", kCounter, fills.chunk_bytes_carried, "Copied from held chunks"},
       {"chunk_bytes_evicted", kCounter, usage.evicted.bytes, "Evicted"},
-      {"metadata_bytes_fetched", kCounter, fills.metadata_bytes_fetched, "Roots, pages, footers"},
-      {"bytes_served_to_peers", kCounter, fills.bytes_served_to_peers, "Sent to other hosts"},
-      {"bad_transfers", kCounter, fills.bad_transfers, "Arrivals that did not match their hash"},
+      {"metadata_bytes_fetched", kCounter, fills.metadata_bytes_fetched + frames.metadata_bytes,
+       "Roots, pages, footers"},
+      {"bytes_served_to_peers", kCounter, fills.bytes_served_to_peers + frames.bytes_relayed,
+       "Sent to other hosts"},
+      {"bad_transfers", kCounter, fills.bad_transfers + frames.bad_pieces,
+       "Arrivals that did not match their hash"},
+      {"frames_from_origins", kCounter, frames.frames_from_origins, "Frames that origins sent"},
+      {"frames_from_relays", kCounter, frames.frames_from_relays,
+       "Frames that other hosts relayed"},
       {"chunks_refetched", kCounter, fills.chunks_refetched, "Fetched again after local damage"},
       {"damaged_chunks", kCounter, usage.damaged_chunks, "Held chunks found damaged"},
       {"damaged_files", kCounter, usage.damaged_files, "Sparse files found damaged"},

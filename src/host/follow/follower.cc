@@ -50,12 +50,19 @@ Note NoteOf(mirror::Mirror& mirror, const RootPtr& root, std::span<const format:
 class ThreadedFollower final : public Follower {
  public:
   ThreadedFollower(FileSystem& file_system, mirror::Mirror& mirror, fill::Filler& filler,
-                   Notices& notices, FollowerOptions options, std::vector<Statement> statements)
+                   Notices& notices, stream::Inbox& inbox, FollowerOptions options,
+                   std::vector<Statement> statements)
       : file_system_(file_system),
         options_(std::move(options)),
         spread_list_(file_system, options_.habits_file.parent_path() / "spread", mirror),
-        means_{
-            mirror, spread_list_, filler, notices, options_, stop_.get_token(), [this] { Wake(); }},
+        means_{mirror,
+               spread_list_,
+               filler,
+               notices,
+               inbox,
+               options_,
+               stop_.get_token(),
+               [this] { Wake(); }},
         statements_(std::move(statements)),
         habit_file_(file_system, options_.habits_file) {}
   ThreadedFollower(const ThreadedFollower&) = delete;
@@ -430,14 +437,14 @@ class ThreadedFollower final : public Follower {
 
 Result<std::unique_ptr<Follower>> Follower::Open(FileSystem& file_system, mirror::Mirror& mirror,
                                                  fill::Filler& filler, Notices& notices,
-                                                 FollowerOptions options) {
+                                                 stream::Inbox& inbox, FollowerOptions options) {
   Result<std::vector<Statement>> statements = LoadStatements(file_system, options.statements_file);
   if (!statements.ok() && statements.error().code == Code::kCorrupt) {
     spdlog::warn("{}", statements.error().message);
     statements = std::vector<Statement>();
   }
   LACUNA_TRY(statements);
-  return std::make_unique<ThreadedFollower>(file_system, mirror, filler, notices,
+  return std::make_unique<ThreadedFollower>(file_system, mirror, filler, notices, inbox,
                                             std::move(options), *std::move(statements));
 }
 

@@ -24,6 +24,10 @@ namespace lacuna::mirror {
 class Mirror;
 }
 
+namespace lacuna::host::stream {
+class Inbox;
+}
+
 namespace lacuna::host::follow {
 
 class Notices;
@@ -68,7 +72,7 @@ class Follower {
   // `filler` is one that fetches ahead.
   static Result<std::unique_ptr<Follower>> Open(FileSystem& file_system, mirror::Mirror& mirror,
                                                 fill::Filler& filler, Notices& notices,
-                                                FollowerOptions options);
+                                                stream::Inbox& inbox, FollowerOptions options);
   virtual ~Follower() = default;
 
   // Call it once the options' functions work.

@@ -13,23 +13,27 @@ namespace {
 
 // So that a watcher's next call finds the host listening still.
 constexpr Duration kWatchLinger = std::chrono::minutes(1);
-// Likewise, but finds that it has not told the origin to rest.
-constexpr Duration kEagerLinger = std::chrono::seconds(3);
+constexpr Duration kWaitWithoutStreamMax = std::chrono::seconds(1);
 
 struct Table {
   Deadline followed_until;
   Deadline watched_until;
-  size_t watchers = 0;  // that are waiting
-  Deadline eager_until;
-  Deadline muted_until;  // as the origin was last told
-  std::optional<format::Token> head;
+  size_t watchers = 0;                // that are waiting
+  std::optional<format::Token> head;  // The later of these two.
+  std::optional<format::Token> streamed_head;
+  std::optional<format::Token> heartbeats_head;
   std::optional<format::Token> paced_head;
   Pace pace;
   bool live = false;
   std::map<std::string, net::SpreadNews> spreads;
   std::map<std::string, uint64_t> done;  // by spread
   std::vector<uint32_t> columns;
+  std::optional<net::frames::Columns> streamed_columns;
   uint64_t last_request = 0;  // that had it
+
+  bool IsListenedTo(Deadline now) const {
+    return watchers > 0 || std::max(followed_until, watched_until) > now;
+  }
 
   // By a user, and not only by a habit.
   bool IsAskedFor(Deadline now) const {
@@ -47,23 +51,31 @@ Deadline AdvancePacedHead(Table& table) {
 }
 
 net::TableCursor CursorOf(Table& table) {
-  net::TableCursor cursor{
-      .head = table.head, .follows = table.followed_until > Clock::now(), .columns = table.columns};
+  net::TableCursor cursor{.head = table.heartbeats_head,
+                          .follows = table.followed_until > Clock::now(),
+                          .columns = table.columns};
   for (const auto& [id, news] : table.spreads) {
     const auto done = table.done.find(id);
     cursor.spreads[id] = {news.files.size(), done == table.done.end() ? 0 : done->second,
                           news.held};
   }
-  const Deadline now = Clock::now();
-  const bool eager = table.watchers > 0 || now < table.eager_until;
-  table.muted_until = eager ? now : std::max(now, table.pace.next_round());
-  cursor.rest_ms = std::chrono::ceil<std::chrono::milliseconds>(table.muted_until - now).count();
   return cursor;
 }
 
-void Apply(const net::TableNews& news, Table& table) {
-  table.head = news.head;
+uint64_t NumberOf(const std::optional<format::Token>& head) { return head ? head->number : 0; }
+
+// The stream and the heartbeat may come from two origins, of which either may be a little behind.
+// So a source takes the head back only if it has gone back itself, as after a drop or a restore.
+void HearHead(const std::optional<format::Token>& head, std::optional<format::Token>& of_source,
+              Table& table) {
+  const std::optional<format::Token> before = std::exchange(of_source, head);
+  const bool went_back = head != before && NumberOf(head) <= NumberOf(before);
+  if (went_back || NumberOf(head) > NumberOf(table.head)) table.head = head;
   AdvancePacedHead(table);
+}
+
+void Apply(const net::TableNews& news, Table& table) {
+  HearHead(news.head, table.heartbeats_head, table);
   std::map<std::string, net::SpreadNews> before = std::exchange(table.spreads, {});
   for (const net::SpreadNews& part : news.spreads) {
     Extend(table.spreads[part.id] = std::move(before[part.id]), part);
@@ -76,9 +88,15 @@ void Apply(const net::TableNews& news, Table& table) {
 struct Notices::State {
   const std::string listener = HexEncode(RandomBytes(8));
   std::function<void()> on_news;
+  std::function<void()> on_wishes_changed;
+  bool has_stream = false;
   std::map<std::string, Table> tables;
   uint64_t requests = 0;
   std::stop_source outdated;  // ends the request that is waiting
+
+  void NoteWishesChanged() const {
+    if (on_wishes_changed) on_wishes_changed();
+  }
 };
 
 Notices::Notices() : state_(std::make_unique<State>()) {}
@@ -97,6 +115,7 @@ void Notices::Follow(const std::string& table, Deadline until) {
                         state_->tables[table].last_request != state_->requests;
   if (!moves_up && (before > Clock::now() || until <= Clock::now())) return;
   state_->outdated.request_stop();
+  state_->NoteWishesChanged();
 }
 
 void Notices::SetColumns(const std::string& table, const std::set<std::string>& columns) {
@@ -112,6 +131,18 @@ void Notices::SetColumns(const std::string& table, const std::set<std::string>& 
   found->second.columns = std::move(marks);
 }
 
+void Notices::SetStreamedColumns(const std::string& table, const std::set<std::string>& columns) {
+  std::optional<net::frames::Columns> wanted;
+  if (!columns.empty() && columns.size() <= net::frames::kWishedColumnsMax) {
+    wanted.emplace(columns.begin(), columns.end());
+  }
+  const MutexLock lock(mutex_);
+  const auto found = state_->tables.find(table);
+  if (found == state_->tables.end() || found->second.streamed_columns == wanted) return;
+  found->second.streamed_columns = std::move(wanted);
+  state_->NoteWishesChanged();
+}
+
 std::optional<format::Token> Notices::Head(const std::string& table) const {
   const MutexLock lock(mutex_);
   const auto found = state_->tables.find(table);
@@ -121,23 +152,21 @@ std::optional<format::Token> Notices::Head(const std::string& table) const {
 void Notices::AwaitHeads(const HeadsByTable& seen, Deadline deadline, const std::stop_token& stop) {
   MutexLock lock(mutex_);
   for (const auto& [name, head] : seen) {
-    const auto [entry, is_new] = state_->tables.try_emplace(name);
-    Table& table = entry->second;
-    const bool moves_up = !table.IsAskedFor(Clock::now()) && table.last_request != state_->requests;
+    Table& table = state_->tables[name];
+    if (!table.IsAskedFor(Clock::now())) state_->NoteWishesChanged();
     table.watched_until = std::max(table.watched_until, deadline + kWatchLinger);
     ++table.watchers;
-    if (is_new || moves_up || std::exchange(table.muted_until, {}) > Clock::now())
-      state_->outdated.request_stop();
   }
   const auto moved = [&](const auto& entry) LACUNA_REQUIRES(mutex_) {
     return state_->tables.at(entry.first).head != entry.second;
   };
-  changed_.wait_until(lock, stop, deadline, [&] { return std::ranges::any_of(seen, moved); });
-  for (const auto& [name, head] : seen) {
-    Table& table = state_->tables.at(name);
-    --table.watchers;
-    table.eager_until = After(kEagerLinger);
+  for (bool over = false; !over;) {
+    const Deadline look_at = std::min(deadline, After(kWaitWithoutStreamMax));
+    over = changed_.wait_until(lock, stop, look_at,
+                               [&] { return std::ranges::any_of(seen, moved); }) ||
+           stop.stop_requested() || look_at == deadline || !state_->has_stream;
   }
+  for (const auto& [name, head] : seen) --state_->tables.at(name).watchers;
 }
 
 std::optional<format::Token> Notices::PacedHead(const std::string& table) const {
@@ -191,8 +220,7 @@ void Notices::ReportAllDone(const std::string& table) {
 net::NoticeRequest Notices::Ask(std::stop_source outdated) {
   const MutexLock lock(mutex_);
   std::erase_if(state_->tables, [now = Clock::now()](const auto& entry) {
-    return entry.second.watchers == 0 &&
-           std::max(entry.second.followed_until, entry.second.watched_until) <= now;
+    return !entry.second.IsListenedTo(now);
   });
   net::NoticeRequest request{.listener = state_->listener};
   // If there are too many, those that users asked for come first, and equals take turns.
@@ -220,6 +248,50 @@ void Notices::Hear(const net::NoticeReply& reply) {
   }
   changed_.notify_all();
   if (state_->on_news) state_->on_news();
+}
+
+void Notices::OnWishesChanged(std::function<void()> on_change) {
+  const MutexLock lock(mutex_);
+  state_->on_wishes_changed = std::move(on_change);
+}
+
+net::frames::Wishes Notices::Wishes() const {
+  net::frames::Wishes wishes;
+  const Deadline now = Clock::now();
+  const MutexLock lock(mutex_);
+  // If there are too many, those that users asked for come first. The heartbeat tells of the rest.
+  for (const bool asked_for : {true, false}) {
+    for (const auto& [name, table] : state_->tables) {
+      if (wishes.size() == net::frames::kListenedTablesMax) return wishes;
+      if (table.IsListenedTo(now) && table.IsAskedFor(now) == asked_for &&
+          format::CheckTableName(name).ok()) {
+        wishes[name].columns = table.streamed_columns;
+      }
+    }
+  }
+  return wishes;
+}
+
+void Notices::HearHeads(const net::frames::Heads& heads) {
+  const MutexLock lock(mutex_);
+  state_->has_stream = true;
+  bool follower_has_news = false;
+  for (const auto& [name, head] : heads.tables) {
+    const auto found = state_->tables.find(name);
+    if (found == state_->tables.end()) continue;
+    Table& table = found->second;
+    // A follower that is behind already wakes by itself when its next round is due.
+    const bool was_level = table.paced_head == table.head;
+    HearHead(head, table.streamed_head, table);
+    follower_has_news = follower_has_news || was_level || table.paced_head == table.head;
+  }
+  changed_.notify_all();
+  if (follower_has_news && state_->on_news) state_->on_news();
+}
+
+void Notices::HearStreamEnd() {
+  const MutexLock lock(mutex_);
+  state_->has_stream = false;
 }
 
 }  // namespace lacuna::host::follow

@@ -1,4 +1,4 @@
-// What one origin has lately said of the tables that this host listens to.
+// What the origins have lately said of the tables that this host listens to.
 #pragma once
 
 #include <condition_variable>
@@ -15,6 +15,7 @@
 #include "base/clock.h"
 #include "base/mutex.h"
 #include "format/token.h"
+#include "host/stream/listener.h"
 
 namespace lacuna::net {
 struct NoticeReply;
@@ -24,15 +25,16 @@ struct SpreadNews;
 
 namespace lacuna::host::follow {
 
-// The heartbeat brings them. Notices can be late, lost or behind the head. Thread-safe.
-class Notices {
+// The stream brings heads, and the heartbeat brings spreads. Notices can be late, lost or behind
+// the head. Thread-safe.
+class Notices final : public stream::Listener {
  public:
   using HeadsByTable = std::map<std::string, std::optional<format::Token>>;
 
   Notices();
   Notices(const Notices&) = delete;
   Notices& operator=(const Notices&) = delete;
-  ~Notices();
+  ~Notices() override;
 
   // `on_news` must be brief, and must not call back. Null takes it away.
   void SetFollower(std::function<void()> on_news);
@@ -40,9 +42,12 @@ class Notices {
   void Follow(const std::string& table, Deadline until);
   // Of a table that is followed: what the host expects to read, so that publishers send it first.
   void SetColumns(const std::string& table, const std::set<std::string>& columns);
+  // Of a live table: the columns whose chunks its frames should have. With none it gets no frames.
+  void SetStreamedColumns(const std::string& table, const std::set<std::string>& columns);
 
   std::optional<format::Token> Head(const std::string& table) const;
-  // Listens, and returns once some table's Head() is not as `seen`, or at the deadline.
+  // Listens, and returns once some table's Head() is not as `seen`, or at the deadline. While the
+  // host has no stream, it returns after a second at most, so that the caller asks the origins.
   void AwaitHeads(const HeadsByTable& seen, Deadline deadline, const std::stop_token& stop);
 
   // The head to fetch ahead for. It skips versions of a table that changes faster than its Pace.
@@ -60,6 +65,11 @@ class Notices {
   // For the heartbeat. `outdated` is stopped when the request should be made afresh.
   net::NoticeRequest Ask(std::stop_source outdated);
   void Hear(const net::NoticeReply& reply);
+
+  void OnWishesChanged(std::function<void()> on_change) override;
+  net::frames::Wishes Wishes() const override;
+  void HearHeads(const net::frames::Heads& heads) override;
+  void HearStreamEnd() override;
 
  private:
   struct State;

@@ -15,13 +15,14 @@
 
 #include "base/bytes.h"
 #include "base/clock.h"
+#include "format/tree/diff.h"
 #include "host/follow/filter_learning.h"
 #include "host/follow/forecast.h"
 #include "host/follow/habit.h"
-#include "host/follow/tree_diff.h"
 
 namespace lacuna::host::follow {
 
+using format::TreeDiff;
 using RootPtr = std::shared_ptr<const format::Root>;
 
 struct ChunksRead {

@@ -92,7 +92,8 @@ bool Predictor::Restore(std::string_view saved, format::PageSource& pages, Deadl
     const Leaf leaf = ReadLeaf(in);
     habits[leaf] = Habit::Restore(in, visited_at);
   }
-  Result<std::vector<format::FileEntry>> recent = FilesSince(root_->tree, in.Varint(), pages);
+  Result<std::vector<format::FileEntry>> recent =
+      format::FilesSince(root_->tree, in.Varint(), pages);
   if (!recent.ok()) return false;
   std::map<Digest, format::FileEntry> entries;
   for (format::FileEntry& entry : *recent) entries[entry.id] = std::move(entry);

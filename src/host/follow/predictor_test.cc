@@ -29,12 +29,13 @@ class PredictorTest : public ::testing::Test {
     const format::Root& root = table_.roots.back();
     const FindFooter footers = [this](const Digest& id) { return table_.files.at(id).footer; };
     predictor_.emplace(Predictor::Trust::kLearned, std::make_shared<const format::Root>(root),
-                       NewestFiles(root.tree, table_.pages).value(), footers);
+                       format::NewestFiles(root.tree, table_.pages).value(), footers);
   }
 
   Predictor::Change CatchUp() {
     const format::Root& root = table_.roots.back();
-    const TreeDiff diff = DiffTrees(predictor_->root()->tree, root.tree, table_.pages).value();
+    const TreeDiff diff =
+        format::DiffTrees(predictor_->root()->tree, root.tree, table_.pages).value();
     return predictor_->Advance(std::make_shared<const format::Root>(root), diff, {});
   }
 
@@ -140,7 +141,7 @@ TEST(TreeDiffTest, OpensOnlyThePagesThatDifferInTreesOfAnyHeight) {
   EXPECT_EQ(DiffTrees(small.tree, large.tree, table.pages).value().added.size(), 2000);
 
   table.pages.pages_loaded = 0;
-  const TreeDiff diff = DiffTrees(large.tree, changed.tree, table.pages).value();
+  const TreeDiff diff = format::DiffTrees(large.tree, changed.tree, table.pages).value();
   ASSERT_EQ(diff.added.size(), 1);
   ASSERT_EQ(diff.removed.size(), 1);
   EXPECT_EQ(diff.added[0].id, last.footer->id());

@@ -12,6 +12,7 @@
 #include "format/new_table.h"
 #include "format/tree/tree.h"
 #include "host/follow/pace.h"
+#include "host/stream/inbox.h"
 #include "net/notice_wire.h"
 
 namespace lacuna::host::follow {
@@ -26,6 +27,8 @@ constexpr size_t kPublishParts = 8;
 constexpr uint64_t kFooterBytesMax = uint64_t{64} << 20U;  // in hand at once
 constexpr size_t kPublishesWaitingMax = 64;
 constexpr size_t kSkippedVersionsReadMax = 256;
+// A head comes a moment before its frame.
+constexpr Duration kFrameWaitMax = std::chrono::milliseconds(500);
 constexpr Duration kRetryPause = std::chrono::seconds(5);
 // After a rewrite, a host rests twice as long as each step of this size took.
 constexpr uint64_t kRewarmStepBytes = uint64_t{64} << 20U;
@@ -64,7 +67,7 @@ class HeldPages final : public format::PageSource {
 // A page that is not held has no file that a query has read.
 Predictor StartPredictor(mirror::Mirror& mirror, Predictor::Trust trust, const RootPtr& root) {
   HeldPages pages(mirror, root->table);
-  return {trust, root, NewestFiles(root->tree, pages).value(),
+  return {trust, root, format::NewestFiles(root->tree, pages).value(),
           [&mirror, table = root->table](const Digest& id) {
             return mirror.GetExcerpt(table, id, {});
           }};
@@ -95,6 +98,7 @@ TableFollower::TableFollower(const Means& means, const RootPtr& root)
 
 void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> reads,
                             Predictor::Trust trust) {
+  CountStreamed();
   // A live table's publishes are its rounds, however often it is queried.
   const bool resting = trust == Predictor::Trust::kLearned && format::LiveOf(*root) &&
                        Clock::now() < advanced_at_ + Pace::kRest;
@@ -112,6 +116,12 @@ void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> rea
     return;
   }
   learned_.Observe(reads, Clock::now());
+  if (format::LiveOf(*root)) {
+    const auto excerpts = [&](const Digest& id) {
+      return means_.mirror.GetExcerpt(table_, id, {});
+    };
+    live_columns_.Observe(*root, reads, excerpts, Clock::now());
+  }
   for (const ChunksRead& read : reads) usefulness_.Read(read.file, read.chunks);
 }
 
@@ -156,7 +166,31 @@ Deadline TableFollower::Step() {
   return {};
 }
 
+void TableFollower::CountStreamed() {
+  for (const format::FileChunks& file : means_.inbox.TakeStored(table_)) usefulness_.Fetching(file);
+}
+
+// A frame has a column's chunks in every row group. Where a filter has been learnt, the rounds
+// fetch the row groups that pass it.
+std::set<std::string> TableFollower::ColumnsToStream() {
+  if (!format::LiveOf(root()) || BytesMax() < net::frames::kFrameBytesMax) return {};
+  std::set<std::string> columns = live_columns_.Wanted(Clock::now());
+  for (const Forecast* forecast :
+       {&learned_.Expect(Clock::now()), &std::as_const(stated_forecast_)}) {
+    for (const auto& [leaf, filters] : *forecast) {
+      const format::Column* const column = format::FindColumn(root().columns, leaf.column);
+      if (column == nullptr || !filters.empty()) continue;
+      std::vector<std::string> names;
+      format::AddStoredNames(*column, names);
+      for (const std::string& name : names) columns.insert(format::FoldCase(name));
+    }
+  }
+  return columns;
+}
+
 Status TableFollower::CatchUp(const format::Token& head) {
+  means_.inbox.Store(head, After(kFrameWaitMax), means_.stop);
+  CountStreamed();
   LACUNA_ASSIGN(format::Root fetched, means_.filler.Root(head, means_.stop));
   // A new table of the same name is left for the next query to introduce.
   const bool same_table = format::SameTable(root(), fetched);
@@ -173,10 +207,10 @@ Status TableFollower::CatchUp(const format::Token& head) {
 Status TableFollower::Advance(const RootPtr& root) {
   LACUNA_TRY(NoteCommittedBefore(*root));
   FetchedPages pages(means_, table_);
-  Result<TreeDiff> diff = DiffTrees(this->root().tree, root->tree, pages);
+  Result<TreeDiff> diff = format::DiffTrees(this->root().tree, root->tree, pages);
   if (!diff.ok()) {
     // The old version may have expired, so its pages are not tried again.
-    LACUNA_ASSIGN(std::vector<format::FileEntry> newest, NewestFiles(root->tree, pages));
+    LACUNA_ASSIGN(std::vector<format::FileEntry> newest, format::NewestFiles(root->tree, pages));
     if (root->files_removed > 0 || root->files_added == 0) newest.clear();
     diff = TreeDiff{std::move(newest), {}};
   }
@@ -226,7 +260,7 @@ Status TableFollower::NoteCommittedBefore(format::Root later) {
     Result<format::Root> skipped =
         means_.filler.Root({table_, later.number - 1, *later.parent}, means_.stop);
     const Result<TreeDiff> diff =
-        skipped.ok() ? DiffTrees(skipped->tree, later.tree, pages) : skipped.error();
+        skipped.ok() ? format::DiffTrees(skipped->tree, later.tree, pages) : skipped.error();
     // No query can read what has expired and been freed.
     if (!diff.ok()) return diff.error().reason == Reason::kNotHere ? Status() : diff.status();
     for (const format::FileEntry& file : diff->removed) NoteCommitted(file.id);
@@ -490,6 +524,7 @@ TableReport TableFollower::Report() {
   }
   means_.notices.SetLive(table_, format::LiveOf(root()).has_value());
   means_.notices.SetColumns(table_, expected);
+  means_.notices.SetStreamedColumns(table_, ColumnsToStream());
   return {table_,
           root().number,
           {columns.begin(), columns.end()},

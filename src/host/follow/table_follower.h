@@ -17,6 +17,7 @@
 #include "host/follow/background_fill.h"
 #include "host/follow/follower.h"
 #include "host/follow/hot_rows.h"
+#include "host/follow/live_columns.h"
 #include "host/follow/notices.h"
 #include "host/follow/predictor.h"
 #include "host/follow/usefulness.h"
@@ -31,6 +32,7 @@ struct Means {
   mirror::SpreadList& spread_list;
   fill::Filler& filler;  // one that fetches ahead
   Notices& notices;
+  stream::Inbox& inbox;
   const FollowerOptions& options;
   std::stop_token stop;
   std::function<void()> wake;  // Has Step() called again. For any thread.
@@ -59,7 +61,7 @@ class TableFollower {
   // Does the most urgent piece of work. Returns when there will be more, short of news.
   Deadline Step();
   bool fetching() const;  // in the background
-  // Also tells the origins which columns it expects.
+  // Also tells the origins which columns it expects, and which it wants in frames.
   TableReport Report();
 
  private:
@@ -76,6 +78,8 @@ class TableFollower {
     std::map<const BackgroundFill*, std::vector<format::FileChunks>> running;
   };
 
+  void CountStreamed();
+  std::set<std::string> ColumnsToStream();
   Status CatchUp(const format::Token& head);
   Status Advance(const RootPtr& root);
   void NoteCommitted(const Digest& file);
@@ -104,6 +108,7 @@ class TableFollower {
   Predictor learned_;
   std::optional<Predictor> stated_;
   Forecast stated_forecast_;  // Of a live table, as of the last run of a statement.
+  LiveColumns live_columns_;
   Usefulness usefulness_;
 
   uint64_t heard_number_;  // of the last version that has been looked at

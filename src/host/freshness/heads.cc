@@ -8,12 +8,15 @@
 #include "base/parallel.h"
 #include "host/freshness/preview_columns.h"
 #include "host/freshness/verdicts.h"
+#include "host/stream/streamer.h"
 #include "net/preview.h"
 
 namespace lacuna::host {
 namespace {
 
 constexpr size_t kRootsLoadedAtOnceMax = 64;
+// Beyond two round trips, after which a late relay's frame has come from the origin.
+constexpr Duration kFrameWaitMax = std::chrono::milliseconds(300);
 
 Status CheckAncestors(std::span<const net::HeadsReply::Found> found,
                       std::span<const format::Token> ancestors) {
@@ -31,9 +34,11 @@ Status CheckAncestors(std::span<const net::HeadsReply::Found> found,
 
 }  // namespace
 
-Heads::Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler)
+Heads::Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler,
+             stream::Streamer& streamer)
     : mirror_(mirror),
       tier_(tier),
+      streamer_(streamer),
       inquiries_(mirror, tier, filler, brief_asks_),
       releases_(mirror.floor(), std::bind_front(&Heads::Descends, this)) {
   resolver_.RecallHeldVersions();
@@ -53,18 +58,21 @@ Result<bool> Heads::Descends(const format::Token& later, const format::Token& ea
 Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables,
                                              const net::Limit& limit,
                                              const std::vector<std::string>* preview,
-                                             std::span<const format::Token> ancestors) {
+                                             std::span<const format::Token> ancestors, Way way) {
   // The floors are read before the question is sent, so a true head can't be below them.
   net::HeadsRequest request;
   std::vector<std::string> uuids;
   std::map<std::string, int64_t> heeded;
   const Acceptances before = releases_.acceptances();
+  bool any_has_frames = false;
   for (const std::string& table : tables) {
     if (!format::CheckTableName(table).ok()) return inquiries_.NoSuchTable(table, limit.stop);
     heeded[table] = mirror_.floor().Heeded(table);
     LACUNA_ASSIGN(const std::optional<mirror::Head> floor, mirror_.floor().Get(table));
     request.tables.push_back({table, floor ? std::optional(floor->token) : std::nullopt});
-    if (preview != nullptr) {
+    const bool has_frames = streamer_.inbox().Brings(table);
+    any_has_frames = any_has_frames || has_frames;
+    if (preview != nullptr && !has_frames) {
       request.tables.back().preview_since = NewestNumber(table);
       request.tables.back().preview_columns =
           ColumnsToPreview(*preview, Likeliest(table).value_or(Pinned()).root.get());
@@ -83,7 +91,8 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
     const std::optional<format::Token> known = heard_.NewestKnown(tables[i]);
     if (known && known != request.tables[i].floor) request.tables.push_back({tables[i], known});
   }
-  LACUNA_ASSIGN(net::HeadsReply reply, AskHeads(request, limit));
+  LACUNA_ASSIGN(net::HeadsReply reply,
+                AskHeads(request, limit, any_has_frames ? way : Way::kOwnRequest));
   std::vector<std::string> discarded;
   for (const net::HeadsReply::Found& found : std::span(reply.tables).subspan(first_named)) {
     if (!found.descends) discarded.push_back(found.table);
@@ -95,7 +104,7 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
   LACUNA_ASSIGN(
       const bool outdated,
       HeedOperator(reply, std::span(request.tables).first(tables.size()), heeded, limit.stop));
-  if (outdated) return PinLatest(tables, limit, preview, ancestors);
+  if (outdated) return PinLatest(tables, limit, preview, ancestors, way);
   uuids.resize(request.tables.size());
   for (size_t i = 0; i < request.tables.size(); ++i) {
     LACUNA_TRY(CheckHead(reply.tables[i], request.tables[i].floor, uuids[i], limit.stop));
@@ -105,8 +114,10 @@ Result<std::vector<Pinned>> Heads::PinLatest(std::span<const std::string> tables
 
   std::vector<Pinned> heads(tables.size());
   std::vector<Pinned*> rootless;
+  const Deadline frames_due = After(kFrameWaitMax + (2 * tier_.RoundTrip()));
   for (size_t i = 0; i < tables.size(); ++i) {
     const format::Token& token = reply.tables[i].version->token;
+    streamer_.inbox().Store(token, frames_due, limit.stop);
     heads[i] = {token, mirror_.GetRoot(token.table, token.root), true, request.tables[i].floor};
     heads[i].accepted_ms = reply.accepted_ms;
     heads[i].acceptances = {std::max(before.heeded_ms, reply.accepted_ms), before.by_user};
@@ -198,10 +209,16 @@ Result<std::shared_ptr<const format::Root>> Heads::PeekAtRoot(const format::Toke
   return std::make_shared<const format::Root>(std::move(root));
 }
 
-Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const net::Limit& limit) {
+Result<net::HeadsReply> Heads::AskHeads(const net::HeadsRequest& request, const net::Limit& limit,
+                                        Way way) {
   const Clock::time_point start = Clock::now();
   silence_.NoteQuestion();
-  Result<net::HeadsReply> reply = tier_.Heads(request, limit);
+  std::optional<net::HeadsReply> streamed;
+  if (way == Way::kStreamIfAny) {
+    const Deadline hedge_at = start + UsualCheckTime() + tier_.options().hedge_delay;
+    streamed = streamer_.Check(request, {std::min(limit.deadline, hedge_at), limit.stop});
+  }
+  Result<net::HeadsReply> reply = streamed ? *std::move(streamed) : tier_.Heads(request, limit);
   silence_.NoteEnd(reply.ok() ||
                    (IsAnswer(reply.error()) && reply.error().code != Code::kCancelled));
   if (reply.ok()) {

@@ -33,13 +33,18 @@
 
 namespace lacuna::host {
 
+namespace stream {
+class Streamer;
+}
+
 // Thread-safe. Its arguments must outlive it.
 class Heads {
  public:
-  Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler);
+  Heads(mirror::Mirror& mirror, net::Tier& tier, fill::Filler& filler, stream::Streamer& streamer);
 
   net::Tier& tier() const { return tier_; }
   mirror::Mirror& mirror() const { return mirror_; }
+  stream::Streamer& streamer() const { return streamer_; }
   BriefAsks& brief_asks() { return brief_asks_; }
   Heard& heard() { return heard_; }
   const Heard& heard() const { return heard_; }
@@ -52,11 +57,17 @@ class Heads {
   // Asks an origin, every time, for the heads of one moment. Refuses as stale without a reply by
   // the deadline, or if a head is not the floor or one of its descendants. The deadline does not
   // cover fetching the roots. `preview` is for a caller that will go on to read the versions, and
-  // has the NamesInSql of its query. The heads must also descend from `ancestors`.
+  // has the NamesInSql of its query. The heads must also descend from `ancestors`. What frames have
+  // brought of the heads is stored before it returns.
+  //
+  // A check by its own request also tells the host whether it is in a crowd, which a query that may
+  // fetch much needs to know. A subscription reads what frames bring, so it asks on their stream.
+  enum class Way : uint8_t { kOwnRequest, kStreamIfAny };
   Result<std::vector<Pinned>> PinLatest(std::span<const std::string> tables,
                                         const net::Limit& limit,
                                         const std::vector<std::string>* preview = nullptr,
-                                        std::span<const format::Token> ancestors = {});
+                                        std::span<const format::Token> ancestors = {},
+                                        Way way = Way::kOwnRequest);
   // Two guesses at the result of PinLatest. Neither is `latest`, and neither changes what this host
   // has heard or stored. The first asks nobody. The second asks an origin what it has heard, which
   // needs no catalog, and fails if that is behind this host or of another history.
@@ -79,7 +90,8 @@ class Heads {
   uint64_t histories_accepted() const { return resolver_.histories_forgotten(); }
 
  private:
-  Result<net::HeadsReply> AskHeads(const net::HeadsRequest& request, const net::Limit& limit);
+  Result<net::HeadsReply> AskHeads(const net::HeadsRequest& request, const net::Limit& limit,
+                                   Way way = Way::kOwnRequest);
   Result<bool> Descends(const format::Token& later, const format::Token& earlier,
                         const std::stop_token& stop);
   uint64_t NewestNumber(const std::string& table) const;
@@ -97,6 +109,7 @@ class Heads {
 
   mirror::Mirror& mirror_;
   net::Tier& tier_;
+  stream::Streamer& streamer_;
   BriefAsks brief_asks_{tier_};
   Heard heard_{mirror_.floor()};
   Inquiries inquiries_;

@@ -139,7 +139,8 @@ Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
   const std::vector<std::string> no_columns;
   const Deadline asked = Clock::now();
   LACUNA_ASSIGN(const std::vector<Pinned> heads,
-                parts.heads.PinLatest(tables, {After(kConfirmTimeout), stop}, &no_columns, after));
+                parts.heads.PinLatest(tables, {After(kConfirmTimeout), stop}, &no_columns, after,
+                                      Heads::Way::kStreamIfAny));
   Update update;
   if (!uses.empty()) update.edition = EditionOf(*parts.definitions.Read(asker.user), uses);
   if (update.edition == edition && std::ranges::equal(heads, after, {}, &Pinned::token))

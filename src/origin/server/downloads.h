@@ -53,6 +53,9 @@ class Downloads {
   net::Task<Status> PutMetadata(net::AsyncExchange& exchange, const net::Route& route);
   net::Task<Status> Claim(net::AsyncExchange& exchange, const net::Route& route);
 
+  // Writes part of a reply. It counts the bytes, and keeps to Options::send_bytes_per_s.
+  net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
+
   ProofCache& proofs() { return proofs_; }
   Uploads& uploads() { return uploads_; }
   const Counts& sent_bytes() const { return sent_bytes_; }  // By the client's role.
@@ -90,7 +93,6 @@ class Downloads {
       const std::vector<net::FileRange>& ranges);
   net::Task<Status> WriteArriving(net::AsyncExchange& exchange, const Arrival& arrival,
                                   const net::Signal& changed);
-  net::Task<Status> Write(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WritePaced(net::AsyncExchange& exchange, std::string_view bytes);
   net::Task<Status> WriteMetadata(net::AsyncExchange& exchange, const std::string& table,
                                   const std::vector<BlobId>& blobs, const Columns& columns,

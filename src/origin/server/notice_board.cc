@@ -50,11 +50,6 @@ void Count(std::span<const uint32_t> columns, net::ColumnCounts& counts) {
   }
 }
 
-Duration RestOf(const net::TableCursor& cursor) {
-  const std::chrono::milliseconds longest = net::kNoticeWait;
-  return std::chrono::milliseconds(std::min<uint64_t>(cursor.rest_ms, longest.count()));
-}
-
 Error BadId() {
   return Fail(Code::kInvalid, Reason::kBadMessage, "an id may have up to {} bytes", kIdBytesMax);
 }
@@ -98,13 +93,14 @@ class NoticeBoard::Tables {
   }
 
   // Between Join and Leave.
-  net::NoticeReply NewsFor(const net::NoticeRequest& request, Duration waited) const {
+  net::NoticeReply NewsFor(const net::NoticeRequest& request, bool& of_spreads) const {
     net::NoticeReply reply;
     const MutexLock lock(mutex_);
     for (const auto& [name, cursor] : request.tables) {
       const Table& table = tables_.at(name);
-      const bool moved = table.head != cursor.head && waited >= RestOf(cursor);
-      if (!moved && !(cursor.follows && SpreadsDiffer(table, cursor))) continue;
+      const bool spreads_differ = cursor.follows && SpreadsDiffer(table, cursor);
+      of_spreads = of_spreads || spreads_differ;
+      if (table.head == cursor.head && !spreads_differ) continue;
       net::TableNews& news = reply.tables[name] = {.head = table.head};
       if (!cursor.follows) continue;
       for (const auto& [id, spread] : table.spreads) {
@@ -216,8 +212,8 @@ class NoticeBoard::Tables {
   void LookLocked(const std::string& name, Table& table) LACUNA_REQUIRES(mutex_) {
     const std::optional<format::Token> head = HeadOf(ledger_, name);
     if (std::exchange(table.head, head) == head) return;
-    std::erase_if(table.spreads, [](const auto& entry) { return entry.second.left_open; });
-    Wake(table);
+    const auto is_left_open = [](const auto& entry) { return entry.second.left_open; };
+    if (std::erase_if(table.spreads, is_left_open) > 0) Wake(table);
   }
 
   const Ledger& ledger_;
@@ -319,7 +315,7 @@ net::Task<Status> NoticeBoard::Heartbeat(net::AsyncExchange& exchange) {
   co_return co_await SendStream(exchange, {}, Pulse(exchange, request));
 }
 
-// A table's news wakes it at once. The marks, and the ends of rests, are looked at with each pulse.
+// News of a spread wakes it at once. The marks are looked at with each pulse.
 net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
                                      const net::HeartbeatRequest& request) {
   const net::Signal woken(co_await boost::asio::this_coro::executor);
@@ -327,20 +323,21 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
   const std::stop_token gone = exchange.stop_token();
   const std::stop_callback on_gone(gone, [&woken] { woken.Notify(); });
   const Deadline deadline = After(request.standby ? net::kStandbyWait : net::kNoticeWait);
-  const Deadline came = Clock::now();
-  Deadline in_touch_at = came;
-  Deadline pulse_at = came;
+  Deadline in_touch_at = Clock::now();
+  Deadline pulse_at = in_touch_at;
   net::HeartbeatReply reply;
   while (!gone.stop_requested()) {
     const Deadline now = Clock::now();
+    bool of_spreads = false;
+    reply.notices = {};
     if (catalog_.health().ok() || request.notices.tables.empty()) {
-      reply.notices = tables_->NewsFor(request.notices, now - came);
+      reply.notices = tables_->NewsFor(request.notices, of_spreads);
       in_touch_at = now;
     }
     reply.marks = {tls_->revocations_digest(), peers_.membership_revision(), drops_mark_};
     reply.cut_off = now - in_touch_at > kCutOffPatience;
     reply.isolated = isolated_;
-    if (!reply.notices.tables.empty() || (request.standby && reply.isolated)) break;
+    if (of_spreads || (request.standby && reply.isolated)) break;
     if (reply.marks != request.marks || reply.cut_off || now >= deadline) {
       tables_->Release(request.notices);  // The host may now move to another origin.
       break;

@@ -1,5 +1,5 @@
-// Answers hosts' heartbeats: it tells them of new heads, of the files that publishes are spreading,
-// and of changes to the tier.
+// Answers hosts' heartbeats: it tells them of the files that publishes are spreading, and of
+// changes to the tier.
 #pragma once
 
 #include <atomic>

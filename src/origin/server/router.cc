@@ -209,6 +209,7 @@ Task<> Router::Serve(net::AsyncExchange& exchange) {
   if (served) served = CheckMeansThisSeat(core_, exchange.request().headers);
   if (served) served = co_await Dispatch(exchange);
   // A commit reaches each origin as a request: the commit itself, or the call to witness it.
+  streams_.LookAtHeads();
   notices_.LookAtHeads();
   if (served) co_return;
   const Error& error = served.error();
@@ -327,6 +328,10 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
   if (request.Path().starts_with(kTierPrefix)) return DispatchTier(exchange);
   if (request.Path().starts_with(kAdminPrefix)) return DispatchAdmin(exchange);
   if (NoticeBoard::Takes(request.Path())) return notices_.Serve(exchange);
+  if (request.Path() == net::frames::kStreamPath) {
+    return streams_.Serve(exchange,
+                          std::bind_front(&Downloads::Write, &downloads_, std::ref(exchange)));
+  }
   if (request.Path() == net::kCommitTurnPath) return commit_queue_.ServeTurn(exchange);
   if (request.Path() == net::kAppendPath) return ServeAppend(core_, commit_queue_, exchange);
   if (request.Path() == net::kCopyPath)
@@ -462,6 +467,9 @@ Task<Status> Router::DispatchTier(net::AsyncExchange& exchange) {
       LACUNA_TRY(core_.catalog().Stage(request.table, request.records));
       return "";
     });
+  }
+  if (path == kFramePath) {
+    return InTurn(exchange, reports_, std::bind_front(&FrameMaker::Answer, &streams_.maker()));
   }
   if (path == kStagesPath) {
     return InTurn(exchange, reports_, [this](auto body) { return ReportStages(core_, body); });

@@ -15,6 +15,7 @@
 #include "origin/server/named_requests.h"
 #include "origin/server/notice_board.h"
 #include "origin/server/previews.h"
+#include "origin/server/streams.h"
 #include "origin/server/turn_queue.h"
 #include "origin/upkeep/repair_service.h"
 #include "origin/upkeep/scrubber.h"
@@ -35,8 +36,9 @@ class Router {
   const Relay& relay() const { return relay_; }
   NoticeBoard& notices() { return notices_; }
   const NoticeBoard& notices() const { return notices_; }
+  const Streams& streams() const { return streams_; }
   TurnQueue::Load read_load() const;
-  uint64_t head_checks() const { return head_checks_; }
+  uint64_t head_checks() const { return head_checks_ + streams_.head_checks(); }
   const Counts& requests() const { return requests_; }  // By the client's role.
   const Counts& failures() const { return failures_; }  // By reason.
 
@@ -85,6 +87,7 @@ class Router {
   Downloads downloads_;
   Relay relay_;
   NoticeBoard notices_;
+  Streams streams_{core_};
   Crowd crowd_;
   NamedRequests named_;
   CommitQueue commit_queue_;

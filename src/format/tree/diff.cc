@@ -1,11 +1,11 @@
-#include "host/follow/tree_diff.h"
+#include "format/tree/diff.h"
 
 #include <algorithm>
 #include <iterator>
 #include <set>
 #include <utility>
 
-namespace lacuna::host::follow {
+namespace lacuna::format {
 namespace {
 
 // On one level of one tree.
@@ -14,14 +14,14 @@ constexpr size_t kPagesMax = 256;
 // The pages of one tree that are left to compare. They are all on one level.
 struct Side {
   std::vector<Digest> ids;
-  std::vector<format::PagePtr> pages;  // once loaded
-  std::vector<format::FileEntry> files;
+  std::vector<PagePtr> pages;  // once loaded
+  std::vector<FileEntry> files;
 
-  explicit Side(const format::Tree& tree) {
+  explicit Side(const Tree& tree) {
     if (tree.files) ids.push_back(*tree.files);
   }
 
-  Status Load(format::PageSource& source) {
+  Status Load(PageSource& source) {
     if (ids.empty() || !pages.empty()) return {};
     LACUNA_ASSIGN(pages, source.Load(ids));
     std::erase(pages, nullptr);
@@ -32,11 +32,11 @@ struct Side {
 
   void Descend(uint64_t written_since = 0) {
     ids.clear();
-    for (const format::PagePtr& page : std::exchange(pages, {})) {
-      for (const format::Page::Child& child : page->children()) {
+    for (const PagePtr& page : std::exchange(pages, {})) {
+      for (const Page::Child& child : page->children()) {
         if (child.summary.written_at_max >= written_since) ids.push_back(child.page);
       }
-      for (const format::Page::File& file : page->files()) {
+      for (const Page::File& file : page->files()) {
         if (file.entry.written_at >= written_since) files.push_back(file.entry);
       }
     }
@@ -44,23 +44,22 @@ struct Side {
 
   void Drop(const std::set<Digest>& shared) {
     std::erase_if(ids, [&](const Digest& id) { return shared.contains(id); });
-    std::erase_if(pages, [&](const format::PagePtr& page) { return shared.contains(page->id()); });
+    std::erase_if(pages, [&](const PagePtr& page) { return shared.contains(page->id()); });
   }
 };
 
-std::vector<format::FileEntry> Except(const Side& side, const Side& other) {
+std::vector<FileEntry> Except(const Side& side, const Side& other) {
   std::set<Digest> ids;
-  for (const format::FileEntry& file : other.files) ids.insert(file.id);
-  std::vector<format::FileEntry> rest;
+  for (const FileEntry& file : other.files) ids.insert(file.id);
+  std::vector<FileEntry> rest;
   std::ranges::copy_if(side.files, std::back_inserter(rest),
-                       [&](const format::FileEntry& file) { return !ids.contains(file.id); });
+                       [&](const FileEntry& file) { return !ids.contains(file.id); });
   return rest;
 }
 
 }  // namespace
 
-Result<TreeDiff> DiffTrees(const format::Tree& before, const format::Tree& after,
-                           format::PageSource& source) {
+Result<TreeDiff> DiffTrees(const Tree& before, const Tree& after, PageSource& source) {
   Side old(before);
   Side now(after);
   while (!old.ids.empty() || !now.ids.empty()) {
@@ -78,8 +77,7 @@ Result<TreeDiff> DiffTrees(const format::Tree& before, const format::Tree& after
   return TreeDiff{Except(now, old), Except(old, now)};
 }
 
-Result<std::vector<format::FileEntry>> FilesSince(const format::Tree& tree, uint64_t version,
-                                                  format::PageSource& source) {
+Result<std::vector<FileEntry>> FilesSince(const Tree& tree, uint64_t version, PageSource& source) {
   Side side(tree);
   while (!side.ids.empty() && side.ids.size() <= kPagesMax) {
     LACUNA_TRY(side.Load(source));
@@ -88,9 +86,8 @@ Result<std::vector<format::FileEntry>> FilesSince(const format::Tree& tree, uint
   return std::move(side.files);
 }
 
-Result<std::vector<format::FileEntry>> NewestFiles(const format::Tree& tree,
-                                                   format::PageSource& source) {
+Result<std::vector<FileEntry>> NewestFiles(const Tree& tree, PageSource& source) {
   return FilesSince(tree, tree.summary.written_at_max, source);
 }
 
-}  // namespace lacuna::host::follow
+}  // namespace lacuna::format
