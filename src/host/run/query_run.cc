@@ -234,6 +234,9 @@ Json Attempt::Stats(uint64_t rows) const {
                 {"resolve_seconds", Seconds(versions_.time_waited())},
                 {"attempts", number_}};
   stats.update(activity_.fills.Stats());
+  const mirror::ChunkCount relied_on = source_.claims().relied_on();
+  stats["chunks_needed"] = stats["chunks_needed"].get<uint64_t>() + relied_on.chunks;
+  stats["bytes_needed"] = stats["bytes_needed"].get<uint64_t>() + relied_on.bytes;
   return stats;
 }
 

@@ -60,8 +60,22 @@ QuerySource::QuerySource(const Parts& parts, Versions& versions, Activity& activ
       fills_(activity.fills),
       timeline_(activity.timeline),
       bytes_of_earlier_runs_(fills_.totals().bytes_missing),
-      options_(std::move(options)) {
+      options_(std::move(options)),
+      claims_(parts.mirror, activity.user().id, options_.purpose,
+              [this](auto ends) { ObserveClaimed(std::move(ends)); }) {
+  // A pin must name every chunk, and a series leaves few of them held.
+  if (options_.will_pin || options_.series) claims_.Forgo();
   versions.GiveWayIf([&workers = parts.workers] { return workers.HasQueue(); });
+}
+
+// A run that only fetches or computes ahead has no release.
+QuerySource::~QuerySource() {
+  if (options_.purpose != mirror::Purpose::kQuery) claims_.Make();
+}
+
+void QuerySource::HideFromFollower() {
+  hidden_from_follower_ = true;
+  claims_.KeepApart();
 }
 
 Result<Standing> QuerySource::Await(Standing least) {
@@ -174,6 +188,7 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
   auto loaded = UnlessSilent(lacks, [&] { return footers_.Load(request); });
   LACUNA_TRY(loaded);
   if (options_.will_pin) metadata_to_pin_.Note(request);
+  claims_.NoteFooters(request.table, loaded->footers);
   const MutexLock lock(mutex_);
   std::vector<std::string>& columns = columns_[request.table];
   columns.insert(columns.end(), request.columns.begin(), request.columns.end());
@@ -202,6 +217,7 @@ Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::F
   }
   LACUNA_TRY(CheckFill(needs));
   LACUNA_TRY(CheckMayEvictFor(needs));
+  claims_.NoteChunks(needs);
   {
     const MutexLock lock(mutex_);
     if (options_.will_pin) chunks_to_pin_.insert(chunks_to_pin_.end(), needs.begin(), needs.end());
@@ -323,12 +339,21 @@ void QuerySource::Observe(std::vector<format::FileChunks> needs, Standing standi
   }
 }
 
+// The follower heard of the other files when they were claimed. These two tell it how far back the
+// query reads.
+void QuerySource::ObserveClaimed(std::vector<format::FileChunks> ends) {
+  const Result<Standing> standing = Await(Standing::kAssumed);
+  const MutexLock lock(mutex_);
+  if (standing.ok() && !hidden_from_follower_) Observe(std::move(ends), *standing);
+}
+
 // With all held it declines, so that the chunks count as used and stay with the others. A chunk
 // that a later fill has only written is still deferred: an answer that did without it must go on
 // doing so.
 Result<bool> QuerySource::Defer(std::span<const format::FileChunks> needs) {
   std::vector<format::FileChunks> lacking = parts_.mirror.Unheld(needs);
   if (lacking.empty()) return false;
+  claims_.NoteChunks(needs);
   const MutexLock lock(mutex_);
   // Or a scan of many waves would keep all their footers.
   if (const auto observed = static_cast<ptrdiff_t>(std::exchange(deferred_observed_, 0))) {
@@ -403,6 +428,7 @@ Status QuerySource::CheckSize(const query::ScanSize& size) {
 Result<uint64_t> QuerySource::BeginSeries() {
   if (options_.will_pin) return 0;
   in_series_ = true;
+  claims_.Forgo();
   uint64_t room = parts_.mirror.usage().budget_bytes;
   uint64_t beside_largest = room;
   for (const uint64_t budget = room; const mirror::PinInfo& pin : parts_.mirror.Pins()) {
@@ -512,10 +538,12 @@ void QuerySource::NoteMetadata(std::span<const Digest> ids) {
 }
 
 Status QuerySource::FlushMetadata() {
-  const MutexLock lock(mutex_);
-  if (metadata_flushed_ == metadata_.size()) return {};
-  LACUNA_TRY(parts_.mirror.Flush(std::span(metadata_).subspan(metadata_flushed_), columns_));
+  MutexLock lock(mutex_);
+  if (metadata_flushed_ < metadata_.size())
+    LACUNA_TRY(parts_.mirror.Flush(std::span(metadata_).subspan(metadata_flushed_), columns_));
   metadata_flushed_ = metadata_.size();
+  lock.unlock();
+  claims_.Make();
   return {};
 }
 

@@ -20,6 +20,7 @@
 #include "host/run/fill_log.h"
 #include "host/run/footer_loader.h"
 #include "host/run/pinned_metadata.h"
+#include "host/run/query_claims.h"
 #include "host/run/yielding_fill.h"
 #include "query/source.h"
 
@@ -41,6 +42,9 @@ struct SourceOptions {
 class QuerySource final : public query::Source {
  public:
   QuerySource(const Parts& parts, Versions& versions, Activity& activity, SourceOptions options);
+  QuerySource(const QuerySource&) = delete;
+  QuerySource& operator=(const QuerySource&) = delete;
+  ~QuerySource() override;
 
   Result<std::vector<std::string>> ListTables() override;
   Result<std::vector<std::shared_ptr<const format::Root>>> Resolve(
@@ -60,11 +64,13 @@ class QuerySource final : public query::Source {
   Status Explain(std::span<const format::FileChunks> needs) override;
 
   uint64_t joined_scans() const { return joined_scans_; }
+  QueryClaims& claims() { return claims_; }
+  const QueryClaims& claims() const { return claims_; }
 
   // As Versions::Await. The follower learns of the fills only once their versions are vouched for.
   Result<Standing> Await(Standing least);
   // Makes the roots, pages and footers used so far durable. Without them, the chunks of an answered
-  // query would be of no use offline after a crash.
+  // query would be of no use offline after a crash. Then it makes the query's claims.
   Status FlushMetadata();
   // Call it once the answer is released. It has the deferred chunks fetched, if the fetch limit
   // leaves room for them.
@@ -85,7 +91,7 @@ class QuerySource final : public query::Source {
   // Call it first, if the run can't fall back on a series of small fills.
   void NeedWholeFills() { tenant_.waits_for_spill = true; }
   // Its fills are to say nothing of what should be fetched ahead. Call it first.
-  void HideFromFollower() { hidden_from_follower_ = true; }
+  void HideFromFollower();
 
  private:
   struct Need {
@@ -107,6 +113,7 @@ class QuerySource final : public query::Source {
   template <typename Fetch>
   auto UnlessSilent(const std::function<bool()>& lacks, const Fetch& fetch);
   void Observe(std::vector<format::FileChunks> needs, Standing standing) LACUNA_REQUIRES(mutex_);
+  void ObserveClaimed(std::vector<format::FileChunks> ends);
   uint64_t BytesLater(const std::string& table) const LACUNA_REQUIRES(mutex_);
   Status CheckFill(std::span<const format::FileChunks> needs);
   uint64_t BytesCounted() const;  // Against the fetch limit.
@@ -137,6 +144,7 @@ class QuerySource final : public query::Source {
   YieldingFills yielding_{
       [this](format::FileChunks part) { return StartBriefFill(std::move(part)); }};
   PinnedMetadata metadata_to_pin_;
+  QueryClaims claims_;
   // Held from the check of a fill's size until it is counted. Taken before mutex_.
   Mutex counting_mutex_;
 

@@ -34,7 +34,8 @@ class WorkerSession {
         calls_(parts.source, parts.activity.timeline, worker,
                2 * pool_.settings().engine.scan_footer_bytes_max, stop_.get_token(),
                {parts.parts.shelf, parts.activity.user().id, parts.parts.mirror.derived().epoch(),
-                parts.activity.reused}) {}
+                parts.activity.reused},
+               parts.source.claims()) {}
   WorkerSession(const WorkerSession&) = delete;
   WorkerSession& operator=(const WorkerSession&) = delete;
   ~WorkerSession() {

@@ -26,12 +26,14 @@ Error Garbled() {
 }
 
 WorkerCalls::WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker,
-                         uint64_t footer_bytes_max, std::stop_token stop, ShelfCalls shelf)
+                         uint64_t footer_bytes_max, std::stop_token stop, ShelfCalls shelf,
+                         QueryClaims& claims)
     : source_(source),
       timeline_(timeline),
       worker_(worker),
       stop_(std::move(stop)),
       shelf_(shelf),
+      claims_(claims),
       footers_(footer_bytes_max) {}
 
 bool WorkerCalls::MayWait(Kind kind) const {
@@ -83,6 +85,11 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
     case Kind::kKeep:
     case Kind::kReused:
       return shelf_.Answer(kind, in, reply.head) ? Status() : Garbled();
+    case Kind::kPrepareToClaim:
+    case Kind::kFindClaims:
+    case Kind::kRelyOn:
+    case Kind::kClaim:
+      return claims_.Answer(kind, in, reply.head) ? Status() : Garbled();
     default:
       return Garbled();
   }

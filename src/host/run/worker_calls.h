@@ -15,6 +15,7 @@
 #include "base/mutex.h"
 #include "base/result.h"
 #include "host/pool/pool.h"
+#include "host/run/query_claims.h"
 #include "host/run/shelf_calls.h"
 #include "host/run/timeline.h"
 #include "query/source.h"
@@ -35,7 +36,7 @@ struct CallReply {
 class WorkerCalls {
  public:
   WorkerCalls(query::Source& source, Timeline& timeline, Worker& worker, uint64_t footer_bytes_max,
-              std::stop_token stop, ShelfCalls shelf);
+              std::stop_token stop, ShelfCalls shelf, QueryClaims& claims);
 
   // Whether the call may wait for something that a later one brings about, or for long while the
   // engine's other threads have calls to make.
@@ -66,6 +67,7 @@ class WorkerCalls {
   Worker& worker_;
   const std::stop_token stop_;
   const ShelfCalls shelf_;
+  QueryClaims& claims_;
 
   mutable Mutex mutex_;
   // That the worker may name in its next fill.

@@ -7,6 +7,7 @@
 #include <arrow/record_batch.h>
 #include <arrow/util/byte_size.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "query/reuse/key.h"
@@ -80,7 +81,10 @@ Result<std::optional<KnownAnswer::Entry>> KnownAnswer::FindCurrent() {
   const std::optional<std::string> value = std::move(store_.Find({&*key_, 1})[0]);
   if (!value) return std::nullopt;
   ByteReader in(*value);
-  Entry entry{{in.U64(), in.U64(), true}, std::string(in.String()), std::string(in.rest())};
+  Entry entry{{in.U64(), in.U64(), true},
+              ReadDigests(in),
+              std::string(in.String()),
+              std::string(in.rest())};
   LACUNA_ASSIGN(const bool current, HasSameVersions(entry.trail, source_));
   if (!current) return std::nullopt;
   return entry;
@@ -91,8 +95,13 @@ Result<std::shared_ptr<arrow::RecordBatchReader>> KnownAnswer::Recall() {
   if (!entry) return nullptr;
   const auto rows = Decode(std::move(entry->rows));
   if (!rows.ok()) return nullptr;
+  const auto has_fallen = [](const auto& note) { return !note.has_value(); };
+  if (!entry->relied_on.empty() &&
+      std::ranges::any_of(store_.FindClaims(entry->relied_on), has_fallen)) {
+    return nullptr;
+  }
   LACUNA_ASSIGN(const bool held, FollowTrail(entry->trail, store_.daemon()));
-  if (!held) return nullptr;
+  if (!held || (!entry->relied_on.empty() && !store_.RelyOn(entry->relied_on, {}))) return nullptr;
   store_.Count(entry->reused);
   key_.reset();
   return *rows;
@@ -115,7 +124,9 @@ void KnownAnswer::Add(const std::shared_ptr<arrow::RecordBatch>& batch) {
 
 void KnownAnswer::Keep(const std::shared_ptr<arrow::Schema>& schema) {
   if (!key_ || !store_.repeatable()) return;
-  const query::Reused needed = trailing_.needed();
+  query::Reused needed = trailing_.needed();
+  needed.row_groups += store_.covered().row_groups;
+  needed.bytes += store_.covered().bytes;
   if (bytes_ > kSmallAnswerBytes && bytes_ * kGainMin > needed.bytes) return;
   const std::optional<std::string> trail = trailing_.Trail();
   if (!trail) return;
@@ -124,6 +135,7 @@ void KnownAnswer::Keep(const std::shared_ptr<arrow::Schema>& schema) {
   ByteWriter out;
   out.U64(needed.row_groups);
   out.U64(needed.bytes);
+  WriteDigests(store_.relied_on(), out);
   out.String(*trail);
   out.Raw(std::string_view(**rows));
   store_.Keep(*key_, out.view());

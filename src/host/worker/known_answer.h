@@ -40,6 +40,7 @@ class KnownAnswer {
  private:
   struct Entry {
     query::Reused reused;
+    std::vector<Digest> relied_on;  // The claims on what the trail leaves out.
     std::string trail;
     std::string rows;  // Arrow IPC
   };

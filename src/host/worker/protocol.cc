@@ -134,6 +134,17 @@ std::vector<format::FileEntry> ReadFiles(ByteReader& in) {
   return files;
 }
 
+void WriteDigests(std::span<const Digest> digests, ByteWriter& out) {
+  out.Varint(digests.size());
+  for (const Digest& digest : digests) out.Hash(digest);
+}
+
+std::vector<Digest> ReadDigests(ByteReader& in) {
+  std::vector<Digest> digests(in.Count(Digest::kSize));
+  for (Digest& digest : digests) digest = in.Hash();
+  return digests;
+}
+
 void WriteNeeds(std::span<const format::FileChunks> needs, ByteWriter& out) {
   out.Varint(needs.size());
   for (const format::FileChunks& file : needs) {

@@ -63,6 +63,12 @@ enum class Kind : uint8_t {
   kRecall,      // These three stand for query::ReuseStore.
   kKeep,
   kReused,
+  kPrepareToClaim,  // So do these four.
+  kFindClaims,
+  kRelyOn,
+  kClaim,
+  kAnnouncePages,  // These two stand for query::Lookahead.
+  kAnnounceFooters,
   // Bodies of kPages, kFooters and kStartFill, each after its kind and length. It has their
   // effects,
   // finishes each fill, and returns nothing.
@@ -136,6 +142,8 @@ std::vector<std::string> ReadTexts(ByteReader& in);
 // Only what query::FooterRequest uses of them.
 void WriteFiles(std::span<const format::FileEntry> files, ByteWriter& out);
 std::vector<format::FileEntry> ReadFiles(ByteReader& in);
+void WriteDigests(std::span<const Digest> digests, ByteWriter& out);
+std::vector<Digest> ReadDigests(ByteReader& in);
 void WriteNeeds(std::span<const format::FileChunks> needs, ByteWriter& out);
 std::vector<NamedChunks> ReadNeeds(ByteReader& in);
 

@@ -17,6 +17,14 @@ class RemoteStore final : public query::ReuseStore {
   void Keep(const Digest& key, std::string_view value) override;
   void Count(const query::Reused& reused) override;
   void NoteUnrepeatable() override { repeatable_ = false; }
+  void PrepareToClaim() override;
+  std::vector<std::optional<std::string>> FindClaims(std::span<const Digest> keys) override;
+  bool RelyOn(std::span<const Digest> keys, const query::Reused& covered) override;
+  void Claim(const query::NewClaims& claims) override;
+
+  // The claims that the job has relied on, and what they cover. Only planning changes these.
+  const std::vector<Digest>& relied_on() const { return relied_on_; }
+  const query::Reused& covered() const { return covered_; }
 
   Daemon& daemon() const { return daemon_; }
   bool repeatable() const { return repeatable_; }
@@ -25,6 +33,8 @@ class RemoteStore final : public query::ReuseStore {
   Daemon& daemon_;
   std::atomic<bool> repeatable_ = true;
   std::atomic<uint64_t> bytes_kept_ = 0;
+  std::vector<Digest> relied_on_;
+  query::Reused covered_;
 };
 
 }  // namespace lacuna::host

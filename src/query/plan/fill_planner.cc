@@ -62,7 +62,16 @@ void ListFirstWaves(duck::ClientContext& context, std::span<const Goal> goals, F
   SortAndDeduplicate(scan.row_groups);
 }
 
-Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
+bool IsPrunedWhileItRuns(duck::LogicalGet& get) {
+  const ScanPlan& plan = *PlanOf(get);
+  return get.dynamic_filters || plan.unfetched || !plan.late_conditions.empty();
+}
+
+bool CanBeListed(duck::LogicalGet* get) {
+  return PlanOf(*get)->goals.empty() && !PlanOf(*get)->on_demand && !IsPrunedWhileItRuns(*get);
+}
+
+Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get, MergedAggregates& merged) {
   Foreseen scan = {PlanOf(get), ShapeOf(get)};
   const ScanPlan& plan = *scan.plan;
   const bool explaining = QueryState::Of(context).mode == Mode::kExplain;
@@ -71,11 +80,11 @@ Foreseen Foresee(duck::ClientContext& context, duck::LogicalGet& get) {
   } else if (plan.on_demand) {
     if (explaining) ListFirstWaves(context, {{Goal{1, plan.on_demand->key}}}, scan);
     scan.foresight = Foresight::kAtLeast;
-  } else if (get.dynamic_filters || plan.unfetched || !plan.late_conditions.empty()) {
+  } else if (IsPrunedWhileItRuns(get)) {
     scan.foresight = Foresight::kAtMost;
     scan.listed = false;
   } else {
-    auto all = explaining ? std::nullopt : ListRowGroups(context, scan.shape);
+    auto all = explaining ? std::nullopt : merged.List(get, scan.shape);
     scan.listed = all.has_value();
     scan.plan->many_waves = !explaining && !all;
     if (all) scan.row_groups = *std::move(all);
@@ -118,14 +127,15 @@ void Explain(duck::ClientContext& context, std::deque<Foreseen>& scans) {
 }
 
 // Returns whether that was all that the query needs.
-bool StartKnownFill(duck::ClientContext& context, std::deque<Foreseen>& scans) {
+bool StartKnownFill(duck::ClientContext& context, std::deque<Foreseen>& scans,
+                    MergedAggregates& merged) {
   const size_t unknown = std::erase_if(scans, [](const Foreseen& scan) {
     return !scan.listed || scan.foresight != Foresight::kExact;
   });
   std::vector<ScanPart> parts;
   parts.reserve(scans.size());
   for (Foreseen& scan : scans) {
-    Sift(context, scan.shape, scan.row_groups);
+    if (!merged.IsAbridged(*scan.plan)) Sift(context, scan.shape, scan.row_groups);
     parts.push_back({&scan.shape, scan.row_groups});
   }
   QueryState& query = QueryState::Of(context);
@@ -133,12 +143,18 @@ bool StartKnownFill(duck::ClientContext& context, std::deque<Foreseen>& scans) {
   if (!fill) {  // Each scan then makes its own series of fills.
     for (Foreseen& scan : scans) {
       ReleaseEarlyFills(query, scan.row_groups);
+      if (merged.IsAbridged(*scan.plan)) continue;
       scan.plan->sifted = std::make_shared<std::vector<RowGroup>>(std::move(scan.row_groups));
     }
     return false;
   }
   for (Foreseen& scan : scans) {
-    scan.plan->wave = std::make_shared<Wave>(std::move(scan.row_groups), *fill, scans.size() > 1);
+    auto wave = std::make_shared<Wave>(std::move(scan.row_groups), *fill, scans.size() > 1);
+    if (merged.IsAbridged(*scan.plan)) {
+      merged.TakeAbridged(*scan.plan, std::move(wave));
+    } else {
+      scan.plan->wave = std::move(wave);
+    }
   }
   return unknown == 0;
 }
@@ -155,24 +171,28 @@ void PlanFills(duck::OptimizerExtensionInput& input,
   PlanExistsAsJoins(input.context, *plan);
   const auto gets = AnalyzePlan(input.optimizer.binder, plan);
   if (!WillExecute(*plan)) return;
+  MergedAggregates merged(input.optimizer.binder, *plan,
+                          query.mode == Mode::kFetch && std::ranges::all_of(gets, CanBeListed));
   std::deque<Foreseen> scans;
-  for (duck::LogicalGet* get : gets) scans.push_back(Foresee(input.context, *get));
+  for (duck::LogicalGet* get : gets) scans.push_back(Foresee(input.context, *get, merged));
   if (query.mode == Mode::kExplain) {
     Explain(input.context, scans);
-    if (query.reuse != nullptr) MergeAggregates(input.optimizer.binder, plan);
+    if (query.reuse != nullptr) merged.Merge(plan);
   } else if (query.mode == Mode::kRun) {
-    StartKnownFill(input.context, scans);
+    StartKnownFill(input.context, scans, merged);
     // EXPLAIN ANALYZE shows the work of the engine's own operators.
     if (plan->type == duck::LogicalOperatorType::LOGICAL_EXPLAIN) return;
-    MergeAggregates(input.optimizer.binder, plan);
+    merged.Merge(plan);
     return;
   } else if (query.mode == Mode::kPrecompute) {
-    StartKnownFill(input.context, scans);
-    MergeAggregates(input.optimizer.binder, plan);
-  } else if (!StartKnownFill(input.context, scans)) {
+    StartKnownFill(input.context, scans, merged);
+    merged.Merge(plan);
+  } else if (!StartKnownFill(input.context, scans, merged)) {
     // So that it fetches all that a run would.
-    MergeAggregates(input.optimizer.binder, plan);
+    merged.Merge(plan);
     return;
+  } else {
+    merged.FinishFetch();
   }
   plan = duck::make_uniq<duck::LogicalEmptyResult>(std::move(plan));
 }

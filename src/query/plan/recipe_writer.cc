@@ -23,9 +23,10 @@ namespace {
 using Type = duck::LogicalOperatorType;
 
 // One row group has no part to reuse, and one thread scans it in the same way each time.
-bool IsWholeScan(duck::LogicalOperator& op) {
+bool IsWholeScan(duck::LogicalOperator& op, Listing listing) {
   const ScanPlan* plan = PlanOf(op);
   if (plan == nullptr || !plan->goals.empty() || plan->on_demand) return false;
+  if (listing == Listing::kToCome) return true;
   if (plan->wave) return plan->wave->row_groups.size() > 1;
   if (plan->sifted) return plan->sifted->size() > 1;
   return !plan->watchers.empty() &&
@@ -60,8 +61,8 @@ bool IsOnOneEqualKey(const duck::LogicalComparisonJoin& join) {
 
 class RecipeWriter {
  public:
-  explicit RecipeWriter(duck::ClientContext& context)
-      : context_(context), key_(KeyOfSession(context)) {}
+  RecipeWriter(duck::ClientContext& context, Listing listing)
+      : context_(context), listing_(listing), key_(KeyOfSession(context)) {}
 
   std::optional<Recipe> Write(duck::LogicalAggregate& op) {
     if (!Descend(*op.children[0])) return std::nullopt;
@@ -121,7 +122,8 @@ class RecipeWriter {
   }
 
   bool Descend(duck::LogicalOperator& op) {
-    if (IsWholeScan(op) || (recipe_.top && IsRankedScan(op))) {
+    if (IsWholeScan(op, listing_) ||
+        (recipe_.top && listing_ == Listing::kDone && IsRankedScan(op))) {
       recipe_.scan = &op.Cast<duck::LogicalGet>();
       lineage_.emplace(*recipe_.scan);
       const auto& slots = recipe_.scan->GetColumnIds();
@@ -154,7 +156,7 @@ class RecipeWriter {
 
   // Where each row has one match at most, the other side's columns are functions of its key.
   bool JoinSmallSide(duck::LogicalComparisonJoin& join) {
-    if (!IsOnOneEqualKey(join)) return false;
+    if (listing_ == Listing::kToCome || !IsOnOneEqualKey(join)) return false;
     const ExpressionPtr key = lineage_->Translate(*join.conditions[0].left);
     const auto side = key ? SmallSide::Of(context_, *join.children[1]) : std::nullopt;
     if (!side) return false;
@@ -215,6 +217,7 @@ class RecipeWriter {
   }
 
   duck::ClientContext& context_;
+  const Listing listing_;
   Recipe recipe_;
   KeyWriter key_;
   std::optional<Lineage> lineage_;
@@ -223,16 +226,18 @@ class RecipeWriter {
 
 }  // namespace
 
-std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalAggregate& op) {
+std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalAggregate& op,
+                               Listing listing) {
   const bool rolls_up =
       op.grouping_sets.size() > 1 ||
       (op.grouping_sets.size() == 1 && op.grouping_sets[0].size() != op.groups.size());
   if (rolls_up || !op.grouping_functions.empty()) return std::nullopt;
-  return RecipeWriter(context).Write(op);
+  return RecipeWriter(context, listing).Write(op);
 }
 
-std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalTopN& op) {
-  return RecipeWriter(context).Write(op);
+std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalTopN& op,
+                               Listing listing) {
+  return RecipeWriter(context, listing).Write(op);
 }
 
 }  // namespace lacuna::query

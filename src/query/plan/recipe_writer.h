@@ -9,10 +9,16 @@
 
 namespace lacuna::query {
 
+// Whether the scans' row groups have been listed. Before that, only a scan that is joined with no
+// other and has no goal can have a recipe.
+enum class Listing : uint8_t { kDone, kToCome };
+
 // Empty unless `op` aggregates a scan that needs all its rows, and everything between the two is
 // pure and mergeable.
-std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalAggregate& op);
+std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalAggregate& op,
+                               Listing listing = Listing::kDone);
 // Likewise, for a few rows with no nested column. Its scan may have a goal.
-std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalTopN& op);
+std::optional<Recipe> RecipeOf(duck::ClientContext& context, duck::LogicalTopN& op,
+                               Listing listing = Listing::kDone);
 
 }  // namespace lacuna::query

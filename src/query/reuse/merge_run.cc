@@ -22,6 +22,10 @@ constexpr uint64_t kRootAllowance = 8;
 // near the scan's ends are those that the next append or the next bound will need.
 constexpr uint64_t kGainMin = 50;
 constexpr uint64_t kGainAtEndsMin = 4;
+// There a row group counts for this much more, since opening one takes as long as decoding that.
+constexpr uint64_t kRowGroupCostInBytes = 64 << 10;
+// What the store needs for a partial, beside its own bytes.
+constexpr uint64_t kKeptPartialBytes = 128;
 constexpr uint64_t kPartsOfMemory = 4;
 
 // In place of a leaf's partial, so that the next query need not find out again.
@@ -30,43 +34,62 @@ constexpr std::string_view kTooManyGroups;
 }  // namespace
 
 MergeRun::MergeRun(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape,
-                   std::shared_ptr<const Wave> wave, std::vector<Piece> pieces)
+                   MergeTree tree, std::vector<size_t> places)
     : context_(context),
       query_(QueryState::Of(context)),
       recipe_(recipe),
       shape_(shape),
-      wave_(std::move(wave)),
-      pieces_(std::move(pieces)),
+      tree_(std::move(tree)),
+      places_(std::move(places)),
+      pieces_(tree_.pieces()),
       root_(pieces_.size() - 1),
       progress_(pieces_.size()) {}
 
+Digest MergeRun::KeyOf(size_t piece) const {
+  KeyWriter key;
+  key.Add(KeyPart::kPiece, recipe_.key.view());
+  key.Add(KeyPart::kPiece, pieces_[piece].key.view());
+  return key.Finish();
+}
+
+size_t MergeRun::ListedFrom(size_t strip) const {
+  return std::ranges::lower_bound(places_, strip) - places_.begin();
+}
+
 uint64_t MergeRun::GroupsMax(size_t piece) const {
   const uint64_t rows = pieces_[piece].rows;
-  if (pieces_[piece].children.empty()) return std::max(kLeafGroups, rows / kLeafRowsPerGroup);
+  if (pieces_[piece].level == 1) return std::max(kLeafGroups, rows / kLeafRowsPerGroup);
   return std::max(kMergedGroups, rows / kMergedRowsPerGroup) *
          (piece == root_ ? kRootAllowance : 1);
 }
 
 bool MergeRun::IsWorthKeeping(size_t piece) const {
-  const Piece& parent = pieces_[pieces_[piece].parent];
-  const bool near_end = parent.first == 0 || parent.end == pieces_[root_].end;
-  return progress_[piece].partial->size() * (near_end ? kGainAtEndsMin : kGainMin) <=
-         pieces_[piece].bytes;
+  const Piece& own = pieces_[piece];
+  const Piece& parent = pieces_[own.parent];
+  const uint64_t size = progress_[piece].partial->size() + kKeptPartialBytes;
+  if (parent.first > 0 && parent.end < pieces_[root_].end) return size * kGainMin <= own.bytes;
+  return size * kGainAtEndsMin <= own.bytes + (own.row_groups * kRowGroupCostInBytes);
 }
 
-std::optional<Reused> MergeRun::Recall() {
+std::optional<Reused> MergeRun::Recall(RecalledPartials& known) {
   Reused reused;
   for (std::vector<size_t> level = {root_}; !level.empty();) {
     std::vector<Digest> keys;
+    std::vector<Digest> unknown;
     keys.reserve(level.size());
-    for (const size_t piece : level) keys.push_back(pieces_[piece].key);
-    std::vector<std::optional<std::string>> found(keys.size());
-    if (query_.reuse != nullptr) found = query_.reuse->Find(keys);
-    auto partial = found.begin();
+    for (const size_t piece : level) {
+      if (!known.contains(keys.emplace_back(KeyOf(piece)))) unknown.push_back(keys.back());
+    }
+    if (query_.reuse != nullptr && !unknown.empty()) {
+      auto key = unknown.begin();
+      for (std::optional<std::string>& found : query_.reuse->Find(unknown))
+        known[*key++] = found ? std::make_shared<const std::string>(*std::move(found)) : nullptr;
+    }
+    auto key = keys.begin();
     for (const size_t index : std::exchange(level, {})) {
       const Piece& piece = pieces_[index];
       Progress& progress = progress_[index];
-      progress.partial = std::move(*partial++);
+      progress.partial = known[*key++];
       if (!progress.partial) {
         progress.wanted = true;
         progress.awaited = piece.children.empty() ? piece.end - piece.first : piece.children.size();
@@ -74,11 +97,11 @@ std::optional<Reused> MergeRun::Recall() {
         level.insert(level.end(), piece.children.begin(), piece.children.end());
         continue;
       }
-      if (progress.partial == kTooManyGroups || GroupsIn(*progress.partial) > GroupsMax(index)) {
+      if (*progress.partial == kTooManyGroups || GroupsIn(*progress.partial) > GroupsMax(index)) {
         return std::nullopt;
       }
       bytes_held_ += progress.partial->size();
-      reused.row_groups += piece.end - piece.first;
+      reused.row_groups += piece.row_groups;
       reused.bytes += piece.bytes;
       if (index != root_ && --progress_[piece.parent].awaited == 0) ready_.push_back(piece.parent);
     }
@@ -86,7 +109,21 @@ std::optional<Reused> MergeRun::Recall() {
   return reused;
 }
 
-std::optional<std::string> MergeRun::Finish() {
+std::vector<size_t> MergeRun::Unlisted() const {
+  std::vector<size_t> unlisted;
+  if (places_.size() == tree_.strips().size()) return unlisted;
+  for (size_t piece = 0; piece <= root_ && pieces_[piece].children.empty(); ++piece) {
+    if (!progress_[piece].wanted) continue;
+    for (size_t strip = pieces_[piece].first; strip < pieces_[piece].end; ++strip) {
+      if (!std::ranges::binary_search(places_, strip)) unlisted.push_back(strip);
+    }
+  }
+  return unlisted;
+}
+
+std::shared_ptr<const std::string> MergeRun::Finish(std::shared_ptr<const Wave> wave) {
+  LACUNA_CHECK(wave->row_groups.size() == places_.size() && Unlisted().empty());
+  wave_ = std::move(wave);
   if (wave_->fill || query_.series_fill_bytes() == 0) {
     plan_ = {.any_order = true, .wave = wave_};
   } else {
@@ -113,9 +150,12 @@ std::optional<std::string> MergeRun::Finish() {
 }
 
 size_t MergeRun::LeafOf(const RowGroup& row_group) const {
+  const std::vector<RowGroup>& listed = wave_->row_groups;
+  const auto found =
+      std::ranges::lower_bound(listed, row_group.first_row, {}, &RowGroup::first_row);
+  const size_t strip = places_[found - listed.begin()];
   const auto ends_before = [&](const Piece& piece) {
-    return piece.children.empty() &&
-           wave_->row_groups[piece.end - 1].first_row < row_group.first_row;
+    return piece.children.empty() && piece.end <= strip;
   };
   return std::ranges::partition_point(pieces_, ends_before) - pieces_.begin();
 }
@@ -137,9 +177,10 @@ void MergeRun::ScanAsChunksArrive(RowGroupFeed& feed) {
     if (!progress_[leaf].wanted || --progress_[leaf].awaited > 0) continue;
     ++leaves_taken_;
     if (!scanner) scanner.emplace(context_, recipe_, shape_);
-    size_t next = pieces_[leaf].first;
+    size_t next = ListedFrom(pieces_[leaf].first);
+    const size_t end = ListedFrom(pieces_[leaf].end);
     Scan(leaf, *scanner, [&]() -> std::optional<RowGroupFeed::Task> {
-      if (next == pieces_[leaf].end) return std::nullopt;
+      if (next == end) return std::nullopt;
       return RowGroupFeed::Task{wave_->row_groups[next++], wave_->fill};
     });
   }
@@ -153,14 +194,15 @@ void MergeRun::ScanInOrder(RowGroupFeed& feed) {
     std::optional<RowGroupFeed::Task> first = feed.Next();
     if (!first) return;
     const size_t leaf = LeafOf(first->row_group);
-    size_t next = pieces_[leaf].first;
+    size_t next = ListedFrom(pieces_[leaf].first);
+    const size_t end = ListedFrom(pieces_[leaf].end);
     // Otherwise another thread has given up in the middle of this leaf.
     if (first->row_group.first_row != wave_->row_groups[next].first_row) return;
     Scan(leaf, scanner, [&]() -> std::optional<RowGroupFeed::Task> {
-      if (next == pieces_[leaf].end) return std::nullopt;
+      if (next == end) return std::nullopt;
       auto task = first ? std::exchange(first, std::nullopt) : feed.Next();
       LACUNA_CHECK(task && task->row_group.first_row == wave_->row_groups[next].first_row);
-      if (++next == pieces_[leaf].end) turn.unlock();
+      if (++next == end) turn.unlock();
       return task;
     });
   }
@@ -168,26 +210,26 @@ void MergeRun::ScanInOrder(RowGroupFeed& feed) {
 
 void MergeRun::Scan(size_t leaf, LeafScanner& scanner, const LeafScanner::RowGroups& row_groups) {
   auto partial = scanner.Scan(row_groups, GroupsMax(leaf));
-  if (!partial && query_.reuse != nullptr) query_.reuse->Keep(pieces_[leaf].key, kTooManyGroups);
+  if (!partial && query_.reuse != nullptr) query_.reuse->Keep(KeyOf(leaf), kTooManyGroups);
   Complete(leaf, std::move(partial));
 }
 
-std::string MergeRun::TakePartial(size_t piece) {
+std::shared_ptr<const std::string> MergeRun::TakePartial(size_t piece) {
   query_.ThrowIfStopped();
-  std::string partial = *std::exchange(progress_[piece].partial, std::nullopt);
-  bytes_held_ -= partial.size();
+  std::shared_ptr<const std::string> partial = std::move(progress_[piece].partial);
+  bytes_held_ -= partial->size();
   return partial;
 }
 
 std::optional<std::string> MergeRun::Merge(size_t piece) {
   if (recipe_.top) {
     TopRows merged(recipe_);
-    for (const size_t child : pieces_[piece].children) merged.Merge(TakePartial(child));
+    for (const size_t child : pieces_[piece].children) merged.Merge(*TakePartial(child));
     return merged.Finish();
   }
   Accumulator merged(context_, recipe_);
   for (const size_t child : pieces_[piece].children) {
-    merged.Merge(TakePartial(child));
+    merged.Merge(*TakePartial(child));
     if (merged.groups() > GroupsMax(piece)) return std::nullopt;
   }
   return merged.Finish();
@@ -196,9 +238,9 @@ std::optional<std::string> MergeRun::Merge(size_t piece) {
 void MergeRun::Complete(size_t piece, std::optional<std::string> partial) {
   const uint64_t bytes_max = query_.options().memory_bytes_max / kPartsOfMemory;
   while (partial && (bytes_held_ += partial->size()) <= bytes_max) {
-    progress_[piece].partial = std::move(partial);
+    progress_[piece].partial = std::make_shared<const std::string>(*std::move(partial));
     if (query_.reuse != nullptr && IsWorthKeeping(piece)) {
-      query_.reuse->Keep(pieces_[piece].key, *progress_[piece].partial);
+      query_.reuse->Keep(KeyOf(piece), *progress_[piece].partial);
     }
     if (piece == root_) return;
     piece = pieces_[piece].parent;

@@ -3,9 +3,11 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/mutex.h"
@@ -16,25 +18,39 @@
 
 namespace lacuna::query {
 
-// It gives up where the partials would be large. Its arguments must outlive it. If the query runs
-// as a series, the wave may have no fill. Its row groups are then fetched as they are read.
+// What the store has said of some keys, so that it is not asked again. Null for those that it
+// lacks.
+using RecalledPartials = std::unordered_map<Digest, std::shared_ptr<const std::string>>;
+
+// It gives up where the partials would be large. Its arguments must outlive it.
 class MergeRun {
  public:
+  // `tree` is not empty. `places` has the place among its strips of each row group that is
+  // listed, and so can be scanned.
   MergeRun(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape,
-           std::shared_ptr<const Wave> wave, std::vector<Piece> pieces);
+           MergeTree tree, std::vector<size_t> places);
+
+  const MergeTree& tree() const { return tree_; }
 
   // Takes the highest pieces that the store has, if there is one. Empty if it has given up.
-  std::optional<Reused> Recall();
-  // After Recall(). Returns the root's partial, unless it gives up.
-  std::optional<std::string> Finish();
+  std::optional<Reused> Recall(RecalledPartials& known);
+  // After Recall(). The strips that must be scanned, and whose row groups are not listed.
+  std::vector<size_t> Unlisted() const;
+  // If there are none of those. Returns the root's partial, unless it gives up. `wave` has the
+  // listed row groups. If the query runs as a series, it may have no fill. They are then fetched as
+  // they are read.
+  std::shared_ptr<const std::string> Finish(std::shared_ptr<const Wave> wave);
 
  private:
   struct Progress {
-    std::optional<std::string> partial;  // from when it is known until its parent is
-    bool wanted = false;                 // It must be computed.
-    std::atomic<size_t> awaited = 0;     // of its children, or of a leaf's row groups
+    std::shared_ptr<const std::string> partial;  // from when it is known until its parent is
+    bool wanted = false;                         // It must be computed.
+    std::atomic<size_t> awaited = 0;             // of its children, or of a leaf's row groups
   };
 
+  Digest KeyOf(size_t piece) const;
+  // The place in the wave of the first listed row group that is not before this strip.
+  size_t ListedFrom(size_t strip) const;
   uint64_t GroupsMax(size_t piece) const;
   bool IsWorthKeeping(size_t piece) const;
   size_t LeafOf(const RowGroup& row_group) const;
@@ -43,7 +59,7 @@ class MergeRun {
   void ScanInOrder(RowGroupFeed& feed);
   void Scan(size_t leaf, LeafScanner& scanner, const LeafScanner::RowGroups& row_groups);
   std::optional<std::string> Merge(size_t piece);
-  std::string TakePartial(size_t piece);
+  std::shared_ptr<const std::string> TakePartial(size_t piece);
   // Takes a piece's partial, and merges each piece above that waited only for it.
   void Complete(size_t piece, std::optional<std::string> partial);
 
@@ -51,9 +67,11 @@ class MergeRun {
   QueryState& query_;
   const Recipe& recipe_;
   const ScanShape& shape_;
-  const std::shared_ptr<const Wave> wave_;
+  const MergeTree tree_;
+  const std::vector<size_t> places_;
+  std::shared_ptr<const Wave> wave_;
   ScanPlan plan_;
-  const std::vector<Piece> pieces_;
+  const std::vector<Piece>& pieces_;
   const size_t root_;
   std::vector<Progress> progress_;  // by piece
 

@@ -4,6 +4,9 @@
 // correction or a moving bound changes only the pieces above the row groups that it touches, and a
 // compaction that keeps chunks changes none. Nor does the order depend on threads or on what was
 // stored, which is why sums of floats repeat.
+//
+// The pieces in the middle of any run of row groups don't depend on what lies around the run. So a
+// page of the version tree has a short *outline*, which stands for all its row groups in any scan.
 #pragma once
 
 #include <cstddef>
@@ -11,23 +14,50 @@
 #include <span>
 #include <vector>
 
-#include "query/reuse/row_group_keys.h"
+#include "base/hash.h"
 
 namespace lacuna::query {
 
-// A run of the scan's row groups.
-struct Piece {
-  Digest key;
-  size_t first = 0;  // among the row groups
-  size_t end = 0;
+// One row group, or a run of them that is a whole piece.
+struct Strip {
+  static Strip OfRowGroup(const Digest& key, uint64_t rows, uint64_t bytes, uint64_t data_hash);
+
+  Digest key;  // of its rows, whatever is computed from them
   uint64_t rows = 0;
-  uint64_t bytes = 0;            // of the chunks that are decoded
-  std::vector<size_t> children;  // in order; with none, it is scanned in one go
-  size_t parent = 0;
+  uint64_t row_groups = 0;
+  uint64_t bytes = 0;  // of the chunks that are decoded
+  double reach = 0;    // It ends the pieces of every level whose average weight is less.
+  uint8_t level = 0;  // 0 for a row group, and 1 for a leaf, whose row groups are scanned in one go
+
+  bool operator==(const Strip&) const = default;
 };
 
-// The leaves come first, in order, and the root last. `row_groups` is not empty.
-std::vector<Piece> BuildMergeTree(const Digest& recipe, RowGroupKeys& keys,
-                                  std::span<const RowGroup> row_groups);
+struct Piece : Strip {
+  size_t first = 0;  // among the tree's strips
+  size_t end = 0;
+  std::vector<size_t> children;  // In order. A leaf has none, and nor has a piece from an outline.
+  size_t parent = 0;
+  bool is_open = false;  // Only the scan's end has ended it.
+};
+
+class MergeTree {
+ public:
+  // `strips` has the scan's row groups in order. An Outline() may stand in the place of those
+  // that it was made of, which changes no piece that is left. With no strip there is no piece.
+  explicit MergeTree(std::vector<Strip> strips);
+
+  const std::vector<Strip>& strips() const { return strips_; }
+  // Those without children come first, in order. The root is last, and is its own parent.
+  const std::vector<Piece>& pieces() const { return pieces_; }
+
+  // For those strips: the largest pieces that they form in any scan, and the row groups between.
+  std::vector<Strip> Outline(size_t first, size_t end) const;
+
+ private:
+  void AddToOutline(const Piece& piece, size_t first, size_t end, std::vector<Strip>& out) const;
+
+  std::vector<Strip> strips_;
+  std::vector<Piece> pieces_;
+};
 
 }  // namespace lacuna::query

@@ -24,13 +24,17 @@ KeyWriter KeyOfSession(duck::ClientContext& context) {
   return key;
 }
 
+void AddSlot(const Slot& slot, KeyWriter& key) {
+  key.Add(KeyPart::kColumn, Fingerprint(slot.type));
+  AddFields(slot.fields, key);
+}
+
 std::optional<RowGroupKeys> RowGroupKeys::For(const ScanShape& shape) {
   RowGroupKeys keys(shape);
   for (const Slot& slot : shape.slots) {
     KeyWriter& key = keys.slots_.emplace_back();
     key.Add(KeyPart::kColumn, keys.slots_.size());
-    key.Add(KeyPart::kColumn, Fingerprint(slot.type));
-    AddFields(slot.fields, key);
+    AddSlot(slot, key);
   }
   for (const SlotFilter& one : shape.filters) {
     Digest& key = keys.filters_.emplace_back();
@@ -110,6 +114,20 @@ void RowGroupKeys::AddFilters(const RowGroup& row_group, KeyWriter& key) const {
     if (!shape_->filters[i].enforced() || row_group.Proves(i)) continue;
     key.Add(KeyPart::kScanFilter, filters_[i].view());
   }
+}
+
+std::vector<Strip> RowGroupKeys::StripsOf(std::span<const RowGroup> row_groups) {
+  std::vector<Strip> strips;
+  strips.reserve(row_groups.size());
+  for (const RowGroup& row_group : row_groups) {
+    KeyWriter key;
+    const uint64_t bytes = AddData(row_group, key);
+    // Filters are not in it, so that the pieces end in the same places whatever is ruled out.
+    const uint64_t data_hash = FastHash(key.view());
+    AddFilters(row_group, key);
+    strips.push_back(Strip::OfRowGroup(key.Finish(), row_group.rows, bytes, data_hash));
+  }
+  return strips;
 }
 
 }  // namespace lacuna::query

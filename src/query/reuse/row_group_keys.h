@@ -3,16 +3,21 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "query/reuse/key.h"
+#include "query/reuse/merge_tree.h"
 #include "query/scan/scan_shape.h"
 
 namespace lacuna::query {
 
 // What the value of any expression may depend on, beside its arguments.
 KeyWriter KeyOfSession(duck::ClientContext& context);
+
+// Adds the type and the fields in which the slot is read.
+void AddSlot(const Slot& slot, KeyWriter& key);
 
 // For one thread.
 class RowGroupKeys {
@@ -25,6 +30,8 @@ class RowGroupKeys {
   uint64_t AddData(const RowGroup& row_group, KeyWriter& key);
   // Adds the filters that the row group's bounds do not prove.
   void AddFilters(const RowGroup& row_group, KeyWriter& key) const;
+  // One for each, keyed by both of those.
+  std::vector<Strip> StripsOf(std::span<const RowGroup> row_groups);
 
  private:
   explicit RowGroupKeys(const ScanShape& shape) : shape_(&shape) {}

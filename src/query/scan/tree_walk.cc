@@ -32,12 +32,16 @@ class SourcePages : public format::PageSource {
  public:
   SourcePages(Source& source, const std::string& table) : source_(source), table_(table) {}
   Result<std::vector<format::PagePtr>> Load(std::span<const Digest> ids) override {
-    return source_.Pages(table_, ids);
+    LACUNA_ASSIGN(std::vector<format::PagePtr> pages, source_.Pages(table_, ids));
+    loaded_.insert(loaded_.end(), pages.begin(), pages.end());
+    return pages;
   }
+  const std::vector<format::PagePtr>& loaded() const { return loaded_; }
 
  private:
   Source& source_;
   const std::string& table_;
+  std::vector<format::PagePtr> loaded_;
 };
 
 }  // namespace
@@ -48,9 +52,10 @@ bool TreeWalk::PlaceOrder::operator()(const Place& a, const Place& b) const {
 }
 
 TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
-                   const std::optional<SortKey>& key)
+                   const std::optional<SortKey>& key, Gate gate)
     : query_(QueryState::Of(context)),
       shape_(shape),
+      gate_(std::move(gate)),
       ranking_(key ? key->ranking : Ranking{}),
       bounds_(shape.slots.size()),
       queue_(PlaceOrder{ranking_}) {
@@ -79,7 +84,41 @@ TreeWalk::TreeWalk(duck::ClientContext& context, const ScanShape& shape,
     for (const auto& [node, index] : moved_.lenders())
       lenders_.push_back(JudgeNode(node, index, 0));
   }
-  if (tree.files) AddNode(format::TreeNode(tree), 0, 0);
+  LACUNA_CHECK(!key || !gate_);
+  std::vector<Item> to_open;
+  if (tree.files) AddNode(format::TreeNode(tree), *tree.files, 0, 0, to_open);
+  EnqueueUnlessPassedOver(std::move(to_open));
+}
+
+void TreeWalk::Open(const Node& node) {
+  std::vector<Item> to_open;
+  AddNode(node.tree_node, node.page, node.first_index, node.proven_tests, to_open);
+  for (Item& item : to_open) Enqueue(std::move(item));
+}
+
+void TreeWalk::EnqueueUnlessPassedOver(std::vector<Item> nodes) {
+  std::vector<Node> asked;
+  std::vector<Item*> waiting;
+  for (Item& item : nodes) {
+    const format::Marks::Run indexes{item.first_index, item.node->rows()};
+    if (!gate_ || !moved_.moves().Taking(indexes).empty() ||
+        moved_.moves().NumbersAt(indexes).count != indexes.count) {
+      Enqueue(std::move(item));
+      continue;
+    }
+    asked.push_back(
+        {*item.node, item.page, item.row_group.first_row, item.first_index, item.proven_tests});
+    waiting.push_back(&item);
+  }
+  if (asked.empty()) return;
+  const std::vector<bool> passed_over = gate_(asked);
+  for (size_t i = 0; i < waiting.size(); ++i) {
+    if (!passed_over[i]) Enqueue(std::move(*waiting[i]));
+  }
+}
+
+uint64_t TreeWalk::FooterBytes(const Item& item) const {
+  return item.is_file() && !item.only_loans ? item.node->file()->footer_size : 0;
 }
 
 TreeWalk::Batch TreeWalk::Next(const Amount& amount) {
@@ -127,7 +166,7 @@ bool TreeWalk::FootersFit(uint64_t bytes_max) {
     uint64_t bytes = 0;
     for (const auto& [place, item] : queue_) {
       subtrees += item.is_subtree() ? 1 : 0;
-      bytes += item.footer_bytes();
+      bytes += FooterBytes(item);
     }
     if (bytes > bytes_max || subtrees > kFewPages) return false;
     if (subtrees == 0) return true;
@@ -234,7 +273,8 @@ void TreeWalk::Enqueue(Item item) {
   if (!key_ || !IsPastStop(place)) queue_.emplace(std::move(place), std::move(item));
 }
 
-void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_index, uint64_t proven_tests) {
+void TreeWalk::AddNode(const format::TreeNode& node, const Digest& page, uint64_t first_index,
+                       uint64_t proven_tests, std::vector<Item>& to_open) {
   const format::Marks::Run numbers = moved_.moves().NumbersAt({first_index, node.rows()});
   if (numbers.count == 0) return;
   Item item = JudgeNode(node, first_index, proven_tests);
@@ -257,7 +297,8 @@ void TreeWalk::AddNode(const format::TreeNode& node, uint64_t first_index, uint6
     item.first = lenders_[lenders.front()].first;
   }
   for (const size_t lender : lenders) Widen(item, lenders_[lender]);
-  Enqueue(std::move(item));
+  item.page = page;
+  to_open.push_back(std::move(item));
 }
 
 std::vector<TreeWalk::Item> TreeWalk::JudgeRowGroups(const Item& opened, format::FooterPtr footer) {
@@ -372,7 +413,7 @@ void TreeWalk::OpenFront(const Amount& amount) {
     if (node) {
       (item->second.is_file() ? files : subtrees).push_back(item);
       file_count += node->files();
-      seen.footer_bytes += item->second.footer_bytes();
+      seen.footer_bytes += FooterBytes(item->second);
     }
     if ((seen.row_groups >= amount.row_groups && seen.rows >= amount.rows) ||
         seen.footer_bytes > amount.footer_bytes || file_count >= kFilesOpenedMax) {
@@ -405,16 +446,21 @@ void TreeWalk::OpenSubtrees(const std::vector<Item>& subtrees) {
   for (const Item& item : subtrees) nodes.push_back(*item.node);
   SourcePages pages(query_.source(), shape_.table->root->table);
   const auto children = query_.Take(format::OpenNodes(nodes, pages));
+  LACUNA_CHECK(pages.loaded().size() == subtrees.size());
+  std::vector<Item> to_open;
   auto child = children.begin();
-  for (const Item& item : subtrees) {
-    uint64_t index = item.first_index;
-    for (uint64_t files = 0; files < item.node->files() && child != children.end(); ++child) {
-      AddNode(*child, index, item.proven_tests);
+  for (size_t i = 0; i < subtrees.size(); ++i) {
+    const format::Page& page = *pages.loaded()[i];
+    LACUNA_CHECK(page.id() == subtrees[i].page);
+    uint64_t index = subtrees[i].first_index;
+    for (size_t place = 0; place < page.children().size() + page.files().size(); ++place, ++child) {
+      AddNode(*child, page.level() == 0 ? Digest() : page.children()[place].page, index,
+              subtrees[i].proven_tests, to_open);
       index += child->rows();
-      files += child->files();
     }
-    CheckRows(item, index - item.first_index);
+    CheckRows(subtrees[i], index - subtrees[i].first_index);
   }
+  EnqueueUnlessPassedOver(std::move(to_open));
 }
 
 void TreeWalk::OpenFiles(std::vector<Item> files) {

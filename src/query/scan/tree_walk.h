@@ -3,10 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <limits>
 #include <map>
 #include <optional>
-#include <variant>
+#include <span>
 #include <vector>
 
 #include "query/prune/predicate.h"
@@ -39,9 +40,27 @@ class TreeWalk {
     Rank last;  // with a key, none of their rows comes after this
   };
 
-  // `shape` must outlive the walk.
+  // A subtree or a file that the walk is about to open. Its rows are all in their files' order, and
+  // no others stand among them.
+  struct Node {
+    format::TreeNode tree_node;
+    Digest page;  // of a subtree
+    uint64_t first_row = 0;
+    uint64_t first_index = 0;
+    uint64_t proven_tests = 0;
+
+    // The scan's filters are numbered first, and then its conditions.
+    bool Proves(size_t test) const { return test < 64 && ((proven_tests >> test) & 1) != 0; }
+  };
+  // Says of each node whether to pass over it.
+  using Gate = std::function<std::vector<bool>(std::span<const Node>)>;
+
+  // `shape` must outlive the walk. It may have a key or a gate, but not both.
   TreeWalk(duck::ClientContext& context, const ScanShape& shape,
-           const std::optional<SortKey>& key = std::nullopt);
+           const std::optional<SortKey>& key = std::nullopt, Gate gate = {});
+
+  // Takes up a node that it has passed over.
+  void Open(const Node& node);
 
   // Empty only at the end.
   Batch Next(const Amount& amount);
@@ -85,10 +104,9 @@ class TreeWalk {
     Rank first;
     uint64_t first_index = 0;  // see format/moves/moves.h
     bool only_loans = false;   // Its own rows are ruled out, but not all that stand among them.
+    Digest page;               // of a subtree
+    bool announced = false;    // The source has been told that it will be opened.
 
-    uint64_t footer_bytes() const {
-      return is_file() && !only_loans ? node->file()->footer_size : 0;
-    }
     bool is_file() const { return node && (only_loans || node->file() != nullptr); }
     bool is_subtree() const { return node && !is_file(); }
   };
@@ -115,11 +133,17 @@ class TreeWalk {
   std::vector<Item> JudgeRowGroups(const Item& opened, format::FooterPtr footer);
   void Widen(Item& item, const Item& other) const;
   void Enqueue(Item item);
-  void AddNode(const format::TreeNode& node, uint64_t first_index, uint64_t proven_tests);
+  // Adds to `to_open`, unless the node is ruled out or its rows need only be counted.
+  void AddNode(const format::TreeNode& node, const Digest& page, uint64_t first_index,
+               uint64_t proven_tests, std::vector<Item>& to_open);
+  void EnqueueUnlessPassedOver(std::vector<Item> nodes);
+  // About what loading its footer adds to footer_bytes_loaded().
+  uint64_t FooterBytes(const Item& item) const;
   // For a row group, or for a node that has only loans.
   void AddUnits(Item host, Sources& sources);
   std::vector<Snippet> SnippetsAt(const Item& host, const Sources& sources) const;
   void OpenFront(const Amount& amount);
+  void AnnounceNext(const Amount& amount);
   void CheckRows(const Item& opened, uint64_t rows_found);
   void OpenSubtrees(const std::vector<Item>& subtrees);
   void OpenFiles(std::vector<Item> files);
@@ -130,6 +154,7 @@ class TreeWalk {
   QueryState& query_;
   const ScanShape& shape_;
   std::vector<Test> tests_;  // the filters first
+  const Gate gate_;
   BoundsFunction key_;
   Ranking ranking_;
   std::vector<std::string> stored_names_;  // that the slots may have in files

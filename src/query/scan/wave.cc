@@ -27,19 +27,6 @@ auto StoredIn(std::span<RowGroup> row_groups) {
          std::views::join;
 }
 
-uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group) {
-  if (!row_group.file || row_group.proven_filters == 0 || !shape.fetches_proven_filters) return 0;
-  const format::Footer& footer = *row_group.file->footer;
-  uint64_t bytes = 0;
-  for (size_t slot = 0; slot < shape.slots.size(); ++slot) {
-    if (shape.Decodes(row_group, slot)) continue;
-    shape.ForEachLeaf(*row_group.file, slot, [&](uint32_t leaf) {
-      bytes += footer.chunk_range(footer.chunk_index(row_group.index, leaf)).length;
-    });
-  }
-  return bytes < kDeferredChunkBytesMin ? 0 : bytes;
-}
-
 ScanSize Scaled(ScanSize size, double factor) {
   size.bytes_needed = static_cast<uint64_t>(static_cast<double>(size.bytes_needed) * factor);
   size.bytes_missing = static_cast<uint64_t>(static_cast<double>(size.bytes_missing) * factor);
@@ -127,6 +114,19 @@ std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowG
   return ListNeeds({&part, 1});
 }
 
+uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group) {
+  if (!row_group.file || row_group.proven_filters == 0 || !shape.fetches_proven_filters) return 0;
+  const format::Footer& footer = *row_group.file->footer;
+  uint64_t bytes = 0;
+  for (size_t slot = 0; slot < shape.slots.size(); ++slot) {
+    if (shape.Decodes(row_group, slot)) continue;
+    shape.ForEachLeaf(*row_group.file, slot, [&](uint32_t leaf) {
+      bytes += footer.chunk_range(footer.chunk_index(row_group.index, leaf)).length;
+    });
+  }
+  return bytes < kDeferredChunkBytesMin ? 0 : bytes;
+}
+
 std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query,
                                                  std::span<const ScanPart> parts) {
   std::vector<format::FileChunks> all = ListNeeds(parts);
@@ -158,9 +158,14 @@ void ReleaseEarlyFills(QueryState& query, std::span<RowGroup> row_groups) {
 
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
                                                    const ScanShape& shape) {
+  TreeWalk walk(context, shape);
+  return ListRowGroups(context, shape, walk);
+}
+
+std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
+                                                   const ScanShape& shape, TreeWalk& walk) {
   QueryState& query = QueryState::Of(context);
   const uint64_t footer_bytes_max = query.options().scan_footer_bytes_max;
-  TreeWalk walk(context, shape);
   uint64_t step_bytes = std::min(kFirstFooterBytes, footer_bytes_max);
   std::optional all = walk.Next({.footer_bytes = step_bytes}).row_groups;
   if (walk.done()) return all;

@@ -28,6 +28,9 @@ struct ScanPart {
 std::vector<format::FileChunks> ListNeeds(std::span<const ScanPart> parts);
 std::vector<format::FileChunks> ListNeeds(const ScanShape& shape, std::span<RowGroup> row_groups);
 
+// The size of a stored row group's chunks that ListNeedsToAwait could leave out.
+uint64_t ProvenBytes(const ScanShape& shape, const RowGroup& row_group);
+
 // As ListNeeds, for a fill that the query will wait for. It leaves out the columns whose filters
 // the bounds prove, if they are large and the source will fetch them later.
 std::vector<format::FileChunks> ListNeedsToAwait(QueryState& query,
@@ -42,5 +45,8 @@ void ReleaseEarlyFills(QueryState& query, std::span<RowGroup> row_groups);
 // Before it returns, the source has had the chance to refuse a large scan for its size.
 std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
                                                    const ScanShape& shape);
+// The same for those that a walk of that shape has left.
+std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
+                                                   const ScanShape& shape, TreeWalk& walk);
 
 }  // namespace lacuna::query
