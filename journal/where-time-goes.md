@@ -65,3 +65,7 @@ We have not profiled that difference.
 Does the tail stay this short when each of thousands of hosts has its own cores and disk, and 20 origins must introduce them all to each other?
 One machine can't say, since 30 hosts already use all of its cores, and its mirrors wait for no disk. Hosts that are short of processor time also
 hide any delay in coordination, so that run will say most once a host's processor time has come down.
+
+The question is about the full size, so the smallest cluster that answers it has 4,000 hosts and 20 origins. At most 2,048 cores can be
+had, which gives a host under half a core. We plan 232 machines of eight cores for the hosts, hold them only for two cold herds, and trace those
+with `bench.fleet load --trace`. A rehearsal on five machines comes first, so that no large machine waits for a mistake in a script.

@@ -68,6 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     step.add_argument("--herd-hours", type=hour_range, default=range(0))
     step.add_argument("--herd-at", type=float, default=0)
     step.add_argument("--herd-spread", type=float, default=0)
+    step.add_argument("--trace", action="store_true", help="record the herd's phases")
     step = add_step("floor", help="on host machines: time a plain transfer")
     step.add_argument("machines", type=int)
     step.add_argument("bytes_per_host", type=int)
@@ -96,7 +97,7 @@ def load(machine: Machine, options: argparse.Namespace) -> None:
     if machine.role == "host":
         timing = (options.at, options.duration, options.steady, options.steady_hours)
         herd = (options.herd_hours, options.herd_at, options.herd_spread)
-        run_load(machine, Load(options.name, options.table, *timing, *herd))
+        run_load(machine, Load(options.name, options.table, *timing, *herd, traced=options.trace))
     sleep_until(options.at + options.duration)
     gauges.sample(machine, options.name, "after")
 

@@ -1,6 +1,7 @@
 """The queries of one machine's hosts. The schedule is seeded and set in wall-clock time, so after
 a power cut the same command takes it up again."""
 
+import contextlib
 import http.client
 import random
 import threading
@@ -9,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import asdict, dataclass
 from typing import Any
 
-from bench.fleet import totals
+from bench.fleet import phases, totals
 from bench.fleet.machine import Machine, sleep_until
 from bench.fleet.questions import Question, draw_hours, draw_question, total_of
 from harness.host_client import HostConnection
@@ -33,6 +34,7 @@ class Load:
     herd_spread_s: float
     joined: str | None = None  # A second table. Without one, joins are of `table` with itself.
     news: range = range(0)  # Hours that a few steady queries ask for, be they published or not.
+    traced: bool = False  # The herd's replies say how its bytes arrived.
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ class Query:
     host: Node
     kind: str
     question: Question
+    traced: bool = False
 
 
 def arrivals(draw: random.Random, per_s: float, start: float, duration_s: float) -> Iterator[float]:
@@ -53,7 +56,8 @@ def schedule(load: Load, host: Node) -> Iterator[Query]:
     draw = random.Random(f"{load.name} {host.name}")
     if load.herd_hours:
         at = load.start + load.herd_at_s + draw.uniform(0, load.herd_spread_s)
-        yield Query(at, host, "herd", total_of(load.table, totals.SIGNALS, load.herd_hours))
+        question = total_of(load.table, totals.SIGNALS, load.herd_hours)
+        yield Query(at, host, "herd", question, load.traced)
     tables = [load.table, load.joined or load.table]
     for at in arrivals(draw, load.steady_per_host_s, load.start, load.duration_s):
         is_news = load.news and draw.random() < NEWS_SHARE
@@ -68,16 +72,17 @@ def _rounded(stats: dict[str, Any]) -> dict[str, Any]:
 
 
 def ask(machine: Machine, load: str, query: Query, call: str = "/v1/query") -> dict[str, Any]:
-    asked = {"load": load, "host": query.host.name, "kind": query.kind, "sent": time.time()}
-    machine.record("queries", **asked)
-    try:
-        connection = HostConnection(query.host.socket, QUERY_TIMEOUT_S)
-        reply = connection.call(call, {"sql": query.question.sql()})
-    except (OSError, http.client.HTTPException) as error:
-        reply = {"error": repr(error)}
-    kept = {key: reply[key] for key in KEPT if key in reply}
-    stats = _rounded(reply.get("stats", {}))
-    machine.record("replies", **asked, **asdict(query.question), **kept, stats=stats)
+    with phases.watching(query.host) if query.traced else contextlib.nullcontext() as progress:
+        asked = {"load": load, "host": query.host.name, "kind": query.kind, "sent": time.time()}
+        machine.record("queries", **asked)
+        try:
+            connection = HostConnection(query.host.socket, QUERY_TIMEOUT_S)
+            reply = connection.call(call, {"sql": query.question.sql()})
+        except (OSError, http.client.HTTPException) as error:
+            reply = {"error": repr(error)}
+        kept = {key: reply[key] for key in KEPT if key in reply}
+        measured = {"stats": _rounded(reply.get("stats", {})), "progress": progress}
+        machine.record("replies", **asked, **asdict(query.question), **kept, **measured)
     return kept
 
 

@@ -8,13 +8,13 @@ from pathlib import Path
 
 from bench.figures import percentile, print_table
 from bench.fleet.check import History, Record, read_records
+from bench.fleet.phases import PARTS, phase_rows, spending_rows
 from bench.fleet.targets import targets
 from bench.fleet.waits import Groups, group, wait_at
 
 Row = dict[str, object]
 
 FETCHED = ("chunk_bytes_from_origins", "chunk_bytes_from_peers", "metadata_bytes_fetched")
-PARTS = ("queue", "head_check", "metadata", "room", "origins", "peers", "syncs", "engine")
 
 
 def _print(title: str, rows: Sequence[Mapping[str, object]]) -> None:
@@ -187,6 +187,10 @@ def report(folders: list[Path]) -> bool:
     spent = {load: _spent(samples, load) for load in Counter(s["load"] for s in samples)}
     _print("Waits", _waits(groups))
     _print("Herds, and the mean parts of their waits", _herds(history, groups))
+    for (load, _), replies in groups.items():
+        if traced := [reply for reply in replies if "rows" in reply and reply.get("progress")]:
+            _print("When hosts had ended each phase, in seconds", phase_rows(load, traced))
+            _print("What they waited for", spending_rows(load, traced))
     _print("Traffic", [_traffic(*each) for each in spent.items()])
     _print("Processors and memory", [_resources(*each) for each in spent.items()])
     _print("Rewrites and faults", _events(history, folders))
