@@ -1,6 +1,7 @@
 #include "query/groups/group_numbers.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
@@ -28,7 +29,12 @@ using NumberMap = boost::unordered_flat_map<Key, uint32_t, Hash, std::equal_to<>
 using Wide = std::pair<uint64_t, uint64_t>;
 
 struct HashOfText {
-  size_t operator()(const string_t& text) const { return duck::Hash(text); }
+  size_t operator()(const string_t& text) const {
+    if (!text.IsInlined()) return duck::Hash(text);
+    const auto [head, tail] = std::bit_cast<std::array<uint64_t, 2>>(text);
+    return (head * 0x9e3779b97f4a7c15) ^
+           std::rotl(tail * 0xc2b2ae3d27d4eb4f, 32);  // The map mixes it.
+  }
 };
 
 // Each of these is the same for equal values, and only for those.
@@ -50,13 +56,8 @@ Wide Identity(const duck::interval_t& value) {
 const string_t& Identity(const string_t& value) { return value; }
 
 string_t Kept(const string_t& text, duck::ArenaAllocator& arena) {
-  if (text.IsInlined()) return text;
   void* copy = std::memcpy(arena.Allocate(text.GetSize()), text.GetData(), text.GetSize());
   return {static_cast<const char*>(copy), static_cast<uint32_t>(text.GetSize())};
-}
-template <typename T>
-const T& Kept(const T& value, duck::ArenaAllocator& /*arena*/) {
-  return value;
 }
 
 }  // namespace
@@ -67,7 +68,9 @@ class GroupNumbers::Key {
   static std::unique_ptr<Key> For(duck::ClientContext& context, PhysicalType type);
   virtual ~Key() = default;
 
-  virtual void Number(duck::Vector& values, std::span<uint32_t> out) = 0;
+  // Lists in `first_rows` each row that got a new number.
+  virtual void Number(duck::Vector& values, std::span<uint32_t> out,
+                      std::vector<uint32_t>& first_rows) = 0;
   // For new groups, whose first rows these are among those that were just numbered.
   virtual void Keep(std::span<const uint32_t> rows) = 0;
   virtual void Copy(size_t first_group, size_t groups, duck::Vector& out) const = 0;
@@ -91,8 +94,11 @@ class GroupNumbers::Key::Of final : public Key {
         kept_(context),
         is_null_(context) {}
 
-  void Number(duck::Vector& values, std::span<uint32_t> out) override {
+  void Number(duck::Vector& values, std::span<uint32_t> out,
+              std::vector<uint32_t>& first_rows) override {
     values.ToUnifiedFormat(out.size(), rows_);
+    first_rows.clear();
+    first_rows_ = &first_rows;
     if (values.GetVectorType() == duck::VectorType::CONSTANT_VECTOR) {
       std::ranges::fill(out, NumberAt(0));
     } else if (OpenDictionary(values)) {
@@ -103,10 +109,19 @@ class GroupNumbers::Key::Of final : public Key {
   }
 
   void Keep(std::span<const uint32_t> rows) override {
+    size_t group = kept_.size();
+    kept_.resize(group + rows.size());
+    is_null_.resize(kept_.size());
     for (const uint32_t row : rows) {
       const size_t place = rows_.sel->get_index(row);
-      is_null_.push_back(rows_.validity.RowIsValid(place) ? 0 : 1);
-      kept_.push_back(is_null_.back() != 0 ? T{} : Kept(ValueAt(place), text_));
+      if (!rows_.validity.RowIsValid(place)) {
+        is_null_[group] = 1;
+      } else if constexpr (std::is_same_v<T, string_t>) {
+        kept_[group] = ValueAt(place).IsInlined() ? ValueAt(place) : Kept(ValueAt(place), text_);
+      } else {
+        kept_[group] = ValueAt(place);
+      }
+      ++group;
     }
   }
 
@@ -135,17 +150,27 @@ class GroupNumbers::Key::Of final : public Key {
 
   const T& ValueAt(size_t place) const { return reinterpret_cast<const T*>(rows_.data)[place]; }
 
-  uint32_t NumberAt(size_t place) {
-    if (!rows_.validity.RowIsValid(place)) return null_ != kUnseen ? null_ : null_ = size_++;
+  uint32_t NumberAt(size_t row) {
+    const uint32_t number = Find(rows_.sel->get_index(row));
+    if (number == size_) {
+      first_rows_->push_back(static_cast<uint32_t>(row));
+      ++size_;
+    }
+    return number;
+  }
+
+  // A new value gets `size_`.
+  uint32_t Find(size_t place) {
+    if (!rows_.validity.RowIsValid(place)) return null_ = std::min(null_, size_);
     const Name& name = Identity(ValueAt(place));
     if constexpr (std::is_same_v<T, string_t>) {
       if (!name.IsInlined()) {
-        if (const auto known = numbers_.find(name); known != numbers_.end()) return known->second;
+        const auto known = numbers_.find(name);
+        if (known != numbers_.end()) return known->second;
+        return numbers_[Kept(name, text_)] = size_;
       }
     }
-    const auto [known, is_new] = numbers_.try_emplace(Kept(name, text_), size_);
-    size_ += is_new ? 1 : 0;
-    return known->second;
+    return numbers_.try_emplace(name, size_).first->second;
   }
 
   bool OpenDictionary(duck::Vector& values) {
@@ -168,7 +193,7 @@ class GroupNumbers::Key::Of final : public Key {
     for (size_t row = 0; row < out.size(); ++row) {
       uint32_t number = by_entry[codes[row]];
       if (number == kUnseen) [[unlikely]]
-        number = by_entry[codes[row]] = NumberAt(codes[row]);
+        number = by_entry[codes[row]] = NumberAt(row);
       out[row] = number;
     }
   }
@@ -176,7 +201,7 @@ class GroupNumbers::Key::Of final : public Key {
   // A bucket of time is mostly the same as in the row before.
   void NumberValues(std::span<uint32_t> out) {
     if (rows_.sel->IsSet() || !rows_.validity.AllValid()) {
-      for (size_t row = 0; row < out.size(); ++row) out[row] = NumberAt(rows_.sel->get_index(row));
+      for (size_t row = 0; row < out.size(); ++row) out[row] = NumberAt(row);
       return;
     }
     const T* values = &ValueAt(0);
@@ -193,6 +218,7 @@ class GroupNumbers::Key::Of final : public Key {
   Map numbers_;
   uint32_t null_ = kUnseen;
   duck::UnifiedVectorFormat rows_;
+  std::vector<uint32_t>* first_rows_ = nullptr;
   std::string dictionary_;
   CountedVector<uint32_t> by_entry_;
   CountedVector<T> kept_;           // by group
@@ -228,12 +254,17 @@ class GroupNumbers::Pairs {
 
   // Puts each pair's number in place of its left one. The counts are of each side's numbers so far.
   void Number(std::span<uint32_t> lefts, uint32_t left_count, const uint32_t* rights,
-              uint32_t right_count) {
+              uint32_t right_count, std::vector<uint32_t>& first_rows) {
+    first_rows.clear();
+    const auto add = [&](size_t row) {
+      pairs_.emplace_back(lefts[row], rights[row]);
+      first_rows.push_back(static_cast<uint32_t>(row));
+    };
     Fit(std::bit_width(left_count - 1), std::bit_width(right_count - 1));
     if (table_.empty()) {
       for (size_t row = 0; row < lefts.size(); ++row) {
         const auto [known, is_new] = map_.try_emplace(Joined(lefts[row], rights[row]), size());
-        if (is_new) pairs_.emplace_back(lefts[row], rights[row]);
+        if (is_new) add(row);
         lefts[row] = known->second;
       }
       return;
@@ -244,7 +275,7 @@ class GroupNumbers::Pairs {
       uint32_t& number = table[(rights[row] << shift) | lefts[row]];
       if (number == kUnseen) [[unlikely]] {
         number = size();
-        pairs_.emplace_back(lefts[row], rights[row]);
+        add(row);
       }
       lefts[row] = number;
     }
@@ -297,20 +328,15 @@ std::span<const uint32_t> GroupNumbers::Number(std::span<duck::Vector* const> ke
   groups_.resize(std::max(groups_.size(), rows));
   scratch_.resize(groups_.size());
   const std::span groups(groups_.data(), rows);
-  keys_[0]->Number(*keys[0], groups);
+  keys_[0]->Number(*keys[0], groups, first_rows_);
   uint32_t count = keys_[0]->size();
   for (size_t i = 1; i < keys_.size(); ++i) {
-    keys_[i]->Number(*keys[i], {scratch_.data(), rows});
-    pairs_[i - 1]->Number(groups, count, scratch_.data(), keys_[i]->size());
+    keys_[i]->Number(*keys[i], {scratch_.data(), rows}, first_rows_);
+    pairs_[i - 1]->Number(groups, count, scratch_.data(), keys_[i]->size(), first_rows_);
     count = pairs_[i - 1]->size();
   }
-  const std::span first_rows(scratch_.data(), count - size_);
-  auto row = groups.begin();
-  for (uint32_t& first_row : first_rows) {
-    row = std::find(row, groups.end(), static_cast<uint32_t>(size_++));
-    first_row = static_cast<uint32_t>(row - groups.begin());
-  }
-  for (const auto& key : keys_) key->Keep(first_rows);
+  size_ = count;
+  for (const auto& key : keys_) key->Keep(first_rows_);
   return groups;
 }
 

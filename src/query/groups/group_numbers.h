@@ -38,6 +38,7 @@ class GroupNumbers {
   std::vector<std::unique_ptr<Pairs>> pairs_;  // of each later key with all the keys before it
   std::vector<uint32_t> groups_;
   std::vector<uint32_t> scratch_;
+  std::vector<uint32_t> first_rows_;  // of the groups that are new in a batch
   size_t size_ = 0;
 };
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <memory>
 #include <optional>
 
+#include "query/simd/nulls.h"
 #include "query/sums/powers.h"
 
 namespace lacuna::query {
@@ -75,13 +77,8 @@ class NumberTally : public Tally {
     }
     Room<T> kept;
     Room<uint32_t> groups;
-    size_t count = 0;
-#pragma GCC unroll 4
-    for (size_t row = 0; row < all.size(); ++row) {
-      kept[count] = all[row];
-      groups[count] = rows.groups[row];
-      count += present[row];
-    }
+    const size_t count = simd::Compact({present, rows.size()}, all.data(), rows.groups.data(),
+                                       kept.data(), groups.data());
     if (count > 0) AddNumbers({kept.data(), count}, PlacedRows({groups.data(), count}));
     return true;
   }
@@ -155,11 +152,11 @@ class FloatSumTally final : public NumberTally<double> {
   using State = Powers<1>;
 
   FloatSumTally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
-      : NumberTally(context, call, values), sliced_(context) {}
+      : NumberTally(context, call, values), memory_(context) {}
 
   void Clear() override {
     Tally::Clear();
-    sliced_.clear();
+    sliced_ = {};
     terms_ = 0;
   }
 
@@ -173,9 +170,9 @@ class FloatSumTally final : public NumberTally<double> {
         (fits_badly_ && terms_ >= sliced_.size() && simd::Cuts::For(terms) != cuts_)) {
       Settle();
     }
+    Extend();
     if (terms_ == 0) cuts_ = simd::Cuts::For(terms);
     terms_ += terms.size();
-    sliced_.resize(size());
     size_t misfits = 0;
     for (const Run run : rows.runs())
       misfits += simd::AddSlices(run.Of(terms), cuts_, sliced_[run.group]);
@@ -183,6 +180,21 @@ class FloatSumTally final : public NumberTally<double> {
       misfits = simd::AddSlices(terms, cuts_, rows.groups.data(), sliced_.data());
     fits_badly_ = misfits * kTermsPerMisfitMin > terms.size();
     if (misfits > 0) AddMisfits(terms, rows);
+  }
+
+  // Gives each group a sliced sum. None of those spans two lines of the cache.
+  void Extend() {
+    const size_t bytes = size() * sizeof(simd::SlicedSum);
+    if (memory_.size() <= size()) {
+      Settle();
+      memory_.assign(2 * (size() + 1), {});
+    }
+    void* start = memory_.data();
+    size_t room = memory_.size() * sizeof(simd::SlicedSum);
+    auto* first =
+        static_cast<simd::SlicedSum*>(std::align(sizeof(simd::SlicedSum), bytes, start, room));
+    std::uninitialized_fill(first + sliced_.size(), first + size(), simd::SlicedSum());
+    sliced_ = {first, size()};
   }
 
   [[gnu::flatten]] void AddMisfits(simd::Doubles terms, const PlacedRows& rows) {
@@ -196,13 +208,14 @@ class FloatSumTally final : public NumberTally<double> {
       state->rows += sliced.terms();
       state++->sum.AddSliced(sliced, cuts_);
     }
-    sliced_.clear();
+    sliced_ = {};
     terms_ = 0;
   }
 
   simd::Cuts cuts_;
-  CountedVector<simd::SlicedSum> sliced_;  // by group
-  size_t terms_ = 0;                       // in all of those
+  CountedVector<simd::SlicedSum> memory_;
+  std::span<simd::SlicedSum> sliced_;  // by group
+  size_t terms_ = 0;                   // in all of those
   bool fits_badly_ = false;
 };
 

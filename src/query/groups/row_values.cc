@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <optional>
 #include <span>
 #include <utility>
@@ -10,6 +11,7 @@
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
 #include "query/counted.h"
 #include "query/groups/steps.h"
+#include "query/simd/nulls.h"
 
 namespace lacuna::query {
 
@@ -112,6 +114,25 @@ bool Narrow(const duck::UnifiedVectorFormat& from, size_t count, const uint8_t* 
   return fit;
 }
 
+// A dictionary from a file has one null, as its last entry.
+std::optional<uint32_t> OnlyNullCode(duck::Vector& values, const duck::UnifiedVectorFormat& from) {
+  // The mask of a larger one would take longer to check than the rows take to look up.
+  constexpr size_t kEntriesMax = 64 * STANDARD_VECTOR_SIZE;
+  if (values.GetVectorType() != duck::VectorType::DICTIONARY_VECTOR || !from.sel->IsSet())
+    return std::nullopt;
+  const duck::optional_idx size = duck::DictionaryVector::DictionarySize(values);
+  if (!size.IsValid() || size.GetIndex() == 0 || size.GetIndex() > kEntriesMax ||
+      from.data != duck::DictionaryVector::Child(values).GetData()) {
+    return std::nullopt;
+  }
+  const auto last = static_cast<uint32_t>(size.GetIndex() - 1);
+  const std::span words(from.validity.GetData(), (last / 64) + 1);
+  const bool is_only =
+      std::countr_one(words.back()) == static_cast<int>(last % 64) &&
+      std::ranges::all_of(words.first(last / 64), [](uint64_t word) { return ~word == 0; });
+  return is_only ? std::optional(last) : std::nullopt;
+}
+
 // What the engine leaves in a null row would widen the range.
 template <typename T>
 void CoverNulls(const uint8_t* __restrict valid, size_t count, T* __restrict values) {
@@ -199,8 +220,12 @@ void RowValues::NoteNulls(Node& node, const duck::UnifiedVectorFormat& from) {
   node.batch.numbers.valid = nullptr;
   if (from.validity.AllValid()) return;
   const size_t count = rows_->size();
-  if (simd::ReadBits(from.validity.GetData(), from.sel->data(), {node.NewValid(count), count}))
+  const std::span valid(node.NewValid(count), count);
+  const std::optional<uint32_t> null_code = OnlyNullCode(VectorOf(node), from);
+  if (null_code ? simd::MarkOtherCodes(from.sel->data(), *null_code, valid)
+                : simd::ReadBits(from.validity.GetData(), from.sel->data(), valid)) {
     node.batch.numbers.valid = nullptr;
+  }
 }
 
 bool RowValues::Load(Node& node) {

@@ -20,36 +20,39 @@ constexpr size_t kAlignment = 8;
 
 size_t Padding(size_t size) { return (kAlignment - (size % kAlignment)) % kAlignment; }
 
-// The vector is flat.
+// The vector is flat, and its nulls are zeros. A text that is too long to lie in its value follows
+// the values, and its value has no address.
 void WriteColumn(duck::Vector& values, idx_t count, ByteWriter& out) {
-  for (idx_t row = 0; row < count; ++row) out.U8(FlatVector::IsNull(values, row) ? 1 : 0);
+  const duck::ValidityMask& valid = FlatVector::Validity(values);
+  out.U8(valid.AllValid() ? 0 : 1);
+  for (idx_t row = 0; !valid.AllValid() && row < count; ++row)
+    out.U8(valid.RowIsValid(row) ? 0 : 1);
   const duck::PhysicalType type = values.GetType().InternalType();
-  if (type != duck::PhysicalType::VARCHAR) {
-    out.Raw({duck::const_char_ptr_cast(values.GetData()), count * duck::GetTypeIdSize(type)});
-    return;
+  std::string long_texts;
+  if (type == duck::PhysicalType::VARCHAR) {
+    for (duck::string_t& text : std::span(FlatVector::GetData<duck::string_t>(values), count)) {
+      if (text.IsInlined()) continue;
+      long_texts.append(text.GetData(), text.GetSize());
+      text.SetPointer(nullptr);
+    }
   }
-  const auto* texts = FlatVector::GetData<duck::string_t>(values);
-  for (idx_t row = 0; row < count; ++row) {
-    if (!FlatVector::IsNull(values, row)) out.String({texts[row].GetData(), texts[row].GetSize()});
-  }
+  out.Raw({duck::const_char_ptr_cast(values.GetData()), count * duck::GetTypeIdSize(type)});
+  out.Raw(long_texts);
 }
 
-// Strings point into the input.
+// Long texts point into the input.
 void ReadColumn(ByteReader& in, idx_t count, duck::Vector& values) {
-  const std::string_view nulls = in.Raw(count);
+  const std::string_view nulls = in.Raw(in.U8() != 0 ? count : 0);
   for (idx_t row = 0; row < nulls.size(); ++row) {
     if (nulls[row] != 0) FlatVector::SetNull(values, row, true);
   }
   const duck::PhysicalType type = values.GetType().InternalType();
-  if (type != duck::PhysicalType::VARCHAR) {
-    std::ranges::copy(in.Raw(count * duck::GetTypeIdSize(type)),
-                      duck::char_ptr_cast(values.GetData()));
-    return;
-  }
-  auto* texts = FlatVector::GetData<duck::string_t>(values);
-  for (idx_t row = 0; row < nulls.size(); ++row) {
-    const std::string_view text = nulls[row] != 0 ? "" : in.String();
-    texts[row] = duck::string_t(text.data(), static_cast<uint32_t>(text.size()));
+  std::ranges::copy(in.Raw(count * duck::GetTypeIdSize(type)),
+                    duck::char_ptr_cast(values.GetData()));
+  if (type != duck::PhysicalType::VARCHAR || !in.ok()) return;
+  for (duck::string_t& text : std::span(FlatVector::GetData<duck::string_t>(values), count)) {
+    // The engine only reads it.
+    if (!text.IsInlined()) text.SetPointer(const_cast<char*>(in.Raw(text.GetSize()).data()));
   }
 }
 

@@ -106,6 +106,7 @@ void ChunkDecoders::OpenRowGroup(const RowGroup& row_group, SharedFill* fill) {
     const EarlyFill* early = row_group.EarlyFillOf(slot);
     columns_[slot].fill = early != nullptr ? early->fill.get() : fill;
     columns_[slot].fill_file = early != nullptr ? early->file : row_group.fill_file;
+    columns_[slot].decoder.Reset();
     columns_[slot].protocol.reset();
   }
 }
@@ -127,11 +128,6 @@ uint64_t ChunkDecoders::UncompressedBytes(size_t slot) const {
   const format::Footer& footer = *file_->footer;
   const uint32_t leaf = footer.columns()[*file_->columns[slot]].first_leaf;
   return footer.chunk_encoding(footer.chunk_index(row_group_, leaf)).uncompressed_bytes;
-}
-
-duck::ColumnReader& ChunkDecoders::Of(size_t slot) {
-  return decoders_.root_reader->Cast<duck::StructColumnReader>().GetChildReader(
-      *columns_[slot].field);
 }
 
 // A reader of a file that has only the scan's columns, and no row group.
@@ -182,16 +178,17 @@ void ChunkDecoders::MakeReader() {
   }
 }
 
-duck::ColumnReader& ChunkDecoders::Load(size_t slot) {
+void ChunkDecoders::Load(size_t slot) {
   Column& column = columns_[slot];
-  duck::ColumnReader& decoder = Of(slot);
+  duck::ColumnReader& engine =
+      decoders_.root_reader->Cast<duck::StructColumnReader>().GetChildReader(*column.field);
   const format::Footer& footer = *file_->footer;
   const uint32_t first = footer.chunk_index(row_group_, 0);
   const uint32_t first_leaf = footer.columns()[*file_->columns[slot]].first_leaf;
   const size_t total = StoredBytes(slot);
-  if (column.bytes.GetSize() <= total) {
+  if (column.bytes.GetSize() < total + simd::kInputSlackBytes) {
     column.bytes.Reset();
-    column.bytes = allocator_.Allocate(total + (total / 8) + 1);
+    column.bytes = allocator_.Allocate(total + (total / 8) + simd::kInputSlackBytes);
   }
   auto transport = std::make_shared<duck::ThriftFileTransport>(*decoders_.file_handle, false);
   duck::data_ptr_t next = column.bytes.get();
@@ -200,8 +197,11 @@ duck::ColumnReader& ChunkDecoders::Load(size_t slot) {
         LoadChunk(column, first + leaf, column.first_chunk + leaf - first_leaf, next, *transport);
   });
   column.protocol = std::make_unique<ChunkProtocol>(std::move(transport));
-  decoder.InitializeRead(0, chunks_, *column.protocol);
-  return decoder;
+  engine.InitializeRead(0, chunks_, *column.protocol);
+  column.decoder.Open(engine);
+  if (engine.Type().IsNested()) return;
+  column.decoder.Offer(allocator_, {duck::char_ptr_cast(column.bytes.get()), total},
+                       footer.chunk_encoding(first + first_leaf).codec, query_.NextSerial());
 }
 
 size_t ChunkDecoders::LoadChunk(const Column& column, uint32_t index, size_t place,

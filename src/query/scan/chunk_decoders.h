@@ -1,8 +1,8 @@
 // Decodes columns from checked chunks.
 //
-// DuckDB's Parquet decoders are never given a file. Each gets the chunks of its column in memory,
-// straight from Fill::Read, and any read outside them is an error. They see no footer either, so
-// no writer's statistics, page indexes or bloom filters can decide anything.
+// Neither our decoders nor DuckDB's are ever given a file. Each gets the chunks of its column in
+// memory, straight from Fill::Read, and any read outside them is an error. They see no footer
+// either, so no writer's statistics, page indexes or bloom filters can decide anything.
 #pragma once
 
 #include <memory>
@@ -12,6 +12,7 @@
 
 #include "parquet_reader.hpp"
 #include "query/duck.h"
+#include "query/pages/column_decoder.h"
 #include "query/scan/scan_shape.h"
 #include "thrift_tools.hpp"
 
@@ -36,11 +37,11 @@ class ChunkDecoders {
   size_t StoredBytes(size_t slot) const;
   // Of its first leaf, as the footer says.
   uint64_t UncompressedBytes(size_t slot) const;
-  // Good only for skipping, since its chunks may not have been read.
-  duck::ColumnReader& Of(size_t slot);
+  void Skip(size_t slot, size_t count) { columns_[slot].decoder.Skip(count); }
   // Reads the column's chunks when its first value is wanted, which a filter may prevent.
-  duck::ColumnReader& Loaded(size_t slot) {
-    return columns_[slot].protocol ? Of(slot) : Load(slot);
+  ColumnDecoder& Loaded(size_t slot) {
+    if (!columns_[slot].decoder.is_open()) Load(slot);
+    return columns_[slot].decoder;
   }
 
  private:
@@ -53,12 +54,13 @@ class ChunkDecoders {
     // For the present row group.
     SharedFill* fill = nullptr;
     size_t fill_file = 0;
-    std::unique_ptr<ChunkProtocol> protocol;  // null until its chunks are read
+    std::unique_ptr<ChunkProtocol> protocol;
     duck::AllocatedData bytes;
+    ColumnDecoder decoder;
   };
 
   void MakeReader();
-  duck::ColumnReader& Load(size_t slot);
+  void Load(size_t slot);
   // Returns the chunk's length.
   size_t LoadChunk(const Column& column, uint32_t index, size_t place, duck::data_ptr_t buffer,
                    duck::ThriftFileTransport& transport);

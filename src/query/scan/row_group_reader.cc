@@ -1,7 +1,6 @@
 #include "query/scan/row_group_reader.h"
 
 #include <algorithm>
-#include <array>
 #include <deque>
 #include <exception>
 #include <optional>
@@ -159,10 +158,6 @@ class RowGroupReader::Impl {
     // For the present rows.
     bool filled = false;
   };
-  struct Levels {
-    std::array<uint8_t, STANDARD_VECTOR_SIZE> defines{};
-    std::array<uint8_t, STANDARD_VECTOR_SIZE> repeats{};
-  };
   struct Filter {
     size_t index = 0;
     duck::unique_ptr<duck::TableFilterState> state;
@@ -235,12 +230,11 @@ class RowGroupReader::Impl {
     const duck::LogicalType& type = shape_.slots[slot].type;
     const idx_t width = duck::GetTypeIdSize(type.InternalType());
     column.ahead_values = allocator_.Allocate((rows_left_ + STANDARD_VECTOR_SIZE) * width);
-    Levels levels;
     for (uint64_t row = 0; row < rows_left_; row += STANDARD_VECTOR_SIZE) {
       const idx_t count = std::min<uint64_t>(rows_left_ - row, STANDARD_VECTOR_SIZE);
       duck::Vector& values =
           column.ahead.emplace_back(type, column.ahead_values.get() + (row * width));
-      ReadAll(slot, count, levels, values);
+      ReadAll(slot, count, values);
       // This copies a dictionary's selection, which the next read would overwrite.
       if (values.GetVectorType() == duck::VectorType::DICTIONARY_VECTOR) {
         values.Slice(duck::SelectionVector(0, count), count);
@@ -253,7 +247,6 @@ class RowGroupReader::Impl {
     ++vectors_read_;
     rows_.Reset();
     rows_.SetCardinality(count);
-    levels_ = {};
     for (size_t slot = 0; slot < columns_.size(); ++slot) {
       Column& column = columns_[slot];
       column.filled = !column.ahead.empty();
@@ -267,7 +260,7 @@ class RowGroupReader::Impl {
       Column& column = columns_[slot];
       if (column.filled) continue;
       if (passed_count == 0) {
-        if (column.decoded && column.stored) decoders_.Of(slot).Skip(count);
+        if (column.decoded && column.stored) decoders_.Skip(slot, count);
       } else if (column.decoded) {
         Fill(slot, count, passed, passed_count);
       } else if (shape_.slots[slot].row_numbers) {
@@ -313,9 +306,9 @@ class RowGroupReader::Impl {
         if (TryFilter(entry, count, passed, passed_count)) failed.push_back(&entry);
       } else if (column.stored && !column.narrow && !column.filled) {
         // The decoder can test a dictionary's entries in place of the rows.
-        decoders_.Loaded(slot).Filter(count, levels_.defines.data(), levels_.repeats.data(),
-                                      rows_.data[slot], *filter, *entry.state, passed, passed_count,
-                                      first && passed_count == count);
+        passed_count =
+            decoders_.Loaded(slot).Filter(count, rows_.data[slot], *filter, *entry.state, passed,
+                                          passed_count, first && passed_count == count);
       } else {
         if (!column.filled) Fill(slot, count, passed, passed_count);
         duck::ColumnReader::ApplyFilter(rows_.data[slot], *filter, *entry.state, count, passed,
@@ -383,23 +376,21 @@ class RowGroupReader::Impl {
       values.Reference(column.implied);
     } else if (column.narrow) {
       column.narrow->Reset();
-      ReadAll(slot, count, levels_, column.narrow->data[0]);
+      ReadAll(slot, count, column.narrow->data[0]);
       if (shape_.slots[slot].file_names) {
         NameParts(*file_, column.narrow->data[0], values, count);
       } else {
         ConvertStored(context_, column.narrow->data[0], values, count);
       }
     } else if (passed_count == count) {
-      ReadAll(slot, count, levels_, values);
+      ReadAll(slot, count, values);
     } else {
-      decoders_.Loaded(slot).Select(count, levels_.defines.data(), levels_.repeats.data(), values,
-                                    passed, passed_count);
+      decoders_.Loaded(slot).Select(count, values, passed, passed_count);
     }
   }
 
-  void ReadAll(size_t slot, idx_t count, Levels& levels, duck::Vector& values) {
-    duck::ColumnReader& decoder = decoders_.Loaded(slot);
-    if (decoder.Read(count, levels.defines.data(), levels.repeats.data(), values) == count) return;
+  void ReadAll(size_t slot, idx_t count, duck::Vector& values) {
+    if (decoders_.Loaded(slot).Read(count, values)) return;
     throw duck::IOException("column %s of %s has fewer values than its row group has rows",
                             shape_.slots[slot].column->name, file_->node.file()->name);
   }
@@ -423,7 +414,6 @@ class RowGroupReader::Impl {
   uint64_t vectors_read_ = 0;
   int vectors_until_ahead_ = 0;
   bool is_ahead_due_ = false;
-  Levels levels_;
   duck::DataChunk rows_;
   std::vector<int64_t> numbers_;  // of those, in a strand
   std::optional<HeldRows> held_;  // in a braid

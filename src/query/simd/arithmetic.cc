@@ -25,15 +25,6 @@ void GatherAny(const T* __restrict entries, std::span<const uint32_t> codes, T* 
   for (size_t i = 0; i < codes.size(); ++i) out[i] = entries[codes[i]];
 }
 
-template <typename T>
-void CoverAny(const uint8_t* __restrict valid, T cover, std::span<T> values) {
-  for (size_t i = 0; i < values.size(); ++i) {
-    const int64_t keeps = -int64_t{valid[i]};
-    values[i] = std::bit_cast<T>((std::bit_cast<int64_t>(values[i]) & keeps) |
-                                 (std::bit_cast<int64_t>(cover) & ~keeps));
-  }
-}
-
 auto WithOperator(Operator op, const auto& run) {
   if (op == Operator::kAdd) return run(std::plus());
   if (op == Operator::kSubtract) return run(std::minus());
@@ -149,42 +140,6 @@ LACUNA_CLONED void Quotients(Integers values, int64_t base, int64_t divisor,
 LACUNA_CLONED void Remainders(Integers values, int64_t base, int64_t divisor,
                               int64_t* __restrict out) {
   Divide(values, base, divisor, [&](size_t i, double, double rest) { out[i] = ToInteger(rest); });
-}
-
-LACUNA_CLONED bool ReadBits(const uint64_t* bits, const uint32_t* codes, std::span<uint8_t> out) {
-  using Half [[gnu::may_alias]] = uint32_t;
-  const auto* __restrict halves = reinterpret_cast<const Half*>(bits);
-  uint8_t* __restrict bytes = out.data();
-  const auto read = [&](auto place) {
-    uint32_t all = 1;
-    for (uint32_t i = 0; i < out.size(); ++i) {
-      const uint32_t bit = (halves[place(i) / 32] >> (place(i) % 32)) & 1;
-      bytes[i] = static_cast<uint8_t>(bit);
-      all &= bit;
-    }
-    return all != 0;
-  };
-  return codes == nullptr ? read([](uint32_t i) { return i; })
-                          : read([codes](uint32_t i) { return codes[i]; });
-}
-
-LACUNA_CLONED void Both(std::span<const uint8_t> one, const uint8_t* other,
-                        uint8_t* __restrict out) {
-  for (size_t i = 0; i < one.size(); ++i) out[i] = one[i] & other[i];
-}
-
-LACUNA_CLONED uint32_t CountOnes(std::span<const uint8_t> bytes) {
-  uint32_t count = 0;
-  for (const uint8_t byte : bytes) count += byte;
-  return count;
-}
-
-LACUNA_CLONED void Cover(const uint8_t* valid, int64_t cover, std::span<int64_t> values) {
-  CoverAny(valid, cover, values);
-}
-
-LACUNA_CLONED void Cover(const uint8_t* valid, double cover, std::span<double> values) {
-  CoverAny(valid, cover, values);
 }
 
 LACUNA_CLONED size_t CountChanges(std::span<const uint32_t> values) {

@@ -53,16 +53,6 @@ void ToDoubles(Integers values, double divisor, double* out);
 void Quotients(Integers values, int64_t base, int64_t divisor, int64_t* out);
 void Remainders(Integers values, int64_t base, int64_t divisor, int64_t* out);
 
-// out[i] is bit codes[i] of `bits`, or bit i if `codes` is null. Returns whether all are 1.
-bool ReadBits(const uint64_t* bits, const uint32_t* codes, std::span<uint8_t> out);
-// out[i] = one[i] & other[i].
-void Both(std::span<const uint8_t> one, const uint8_t* other, uint8_t* out);
-// Of bytes that are 0 or 1.
-uint32_t CountOnes(std::span<const uint8_t> bytes);
-// Puts `cover` in each row whose `valid` is 0.
-void Cover(const uint8_t* valid, int64_t cover, std::span<int64_t> values);
-void Cover(const uint8_t* valid, double cover, std::span<double> values);
-
 // How many values differ from the one before them.
 size_t CountChanges(std::span<const uint32_t> values);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <cstring>
 
 #include "query/simd/clones.h"
 
@@ -26,56 +25,58 @@ double PowerAt(int place) {
   return std::bit_cast<double>(static_cast<uint64_t>(place - kScaleStart + 1023) << 52);
 }
 
+// A sum with this is rounded to a multiple of the unit at `place`, which its low bits then count.
+double RounderAt(int place) { return 1.5 * PowerAt(place + 52); }
+
+int64_t UnitsIn(double rounded, double rounder) {
+  return static_cast<int64_t>(std::bit_cast<uint64_t>(rounded) - std::bit_cast<uint64_t>(rounder));
+}
+
+// It first cuts a term where the two words meet, towards zero as ExactSum does. It then cuts one of
+// the two parts again, where either way of rounding will do. Every step is exact.
+template <bool kSplitsUpperWord>
 class Cutter {
  public:
   // A term in the last bit of a word counts as reaching the next, so it must be a misfit.
   explicit Cutter(Cuts cuts)
       : limit_(PowerAt(std::min(cuts.first + kFirstSliceBitsMax, (64 * cuts.word()) + 63))),
-        reach_(PowerAt((64 * cuts.word()) - 1)) {
-    for (size_t slice = 0; slice < units_.size(); ++slice) {
-      units_[slice] = PowerAt(cuts.PlaceOf(slice));
-      rounders_[slice] = PowerAt(cuts.PlaceOf(slice) + 52);
-    }
-  }
+        unit_(PowerAt(64 * cuts.word())),
+        inverse_(PowerAt((2 * kScaleStart) - (64 * cuts.word()))),
+        reach_(unit_ / 2),
+        rounders_{RounderAt(cuts.PlaceOf(0)), RounderAt(cuts.PlaceOf(1)),
+                  RounderAt(cuts.PlaceOf(2))} {}
 
   // All 0 for a misfit.
   Lanes operator()(double term) const {
+    const double upper = std::trunc(term * inverse_) * unit_;
+    const double lower = term - upper;
+    const double first = upper + rounders_[0];
+    const double second =
+        (kSplitsUpperWord ? upper - (first - rounders_[0]) : lower) + rounders_[1];
+    const double rest = kSplitsUpperWord ? lower : lower - (second - rounders_[1]);
+    const double third = rest + rounders_[2];
     const double size = std::abs(term);
-    double rest = size;
-    const int64_t high = Take(0, rest);
-    const int64_t middle = Take(1, rest);
-    const double rounded = rest + rounders_[2];
-    const int64_t low = Count(2, rounded);
-    const int64_t fits = -int64_t{size < limit_} & -int64_t{rounded - rounders_[2] == rest};
-    const int64_t sign = -int64_t{term < 0};
-    const auto with_sign = [&](uint64_t slice) {
-      return static_cast<int64_t>((slice ^ sign) - sign) & fits;
-    };
-    const int64_t counts = 1 + (size > 0 ? int64_t{1} << SlicedSum::kCountBits : 0) +
-                           (size >= reach_ ? int64_t{1} << (2 * SlicedSum::kCountBits) : 0);
-    return {with_sign(high), with_sign(middle), with_sign(low), counts & fits};
+    const bool fits =
+        static_cast<int>(size < limit_) & static_cast<int>(third - rounders_[2] == rest);
+    constexpr int64_t kNonzero = 1 + (int64_t{1} << SlicedSum::kCountBits);
+    constexpr int64_t kReaching = kNonzero + (int64_t{1} << (2 * SlicedSum::kCountBits));
+    const int64_t small = size > 0 ? kNonzero : 1;
+    const int64_t counts = size >= reach_ ? kReaching : small;
+    return {fits ? UnitsIn(first, rounders_[0]) : 0, fits ? UnitsIn(second, rounders_[1]) : 0,
+            fits ? UnitsIn(third, rounders_[2]) : 0, fits ? counts : 0};
   }
 
  private:
-  // A sum with the slice's rounder is rounded to the slice's unit, which its low bits then count.
-  int64_t Count(size_t slice, double rounded) const {
-    return static_cast<int64_t>(std::bit_cast<uint64_t>(rounded) -
-                                std::bit_cast<uint64_t>(rounders_[slice]));
-  }
-
-  // Takes the whole units out of `rest`, which is not negative. Every step is exact.
-  int64_t Take(size_t slice, double& rest) const {
-    const double rounded = rest + rounders_[slice];
-    const double left = rest - (rounded - rounders_[slice]);
-    rest = left < 0 ? left + units_[slice] : left;
-    return static_cast<int64_t>(static_cast<uint64_t>(Count(slice, rounded)) - (left < 0 ? 1 : 0));
-  }
-
   double limit_;
+  double unit_;  // of the upper word
+  double inverse_;
   double reach_;
-  std::array<double, 3> units_{};
-  std::array<double, 3> rounders_{};
+  std::array<double, 3> rounders_;
 };
+
+size_t WithCutter(Cuts cuts, const auto& run) {
+  return cuts.first % 64 == 0 ? run(Cutter<false>(cuts)) : run(Cutter<true>(cuts));
+}
 
 LACUNA_CLONED int LargestFiniteExponent(std::span<const double> terms) {
   // With 1 added, the exponent of what is not finite wraps round to 0.
@@ -96,50 +97,53 @@ Cuts Cuts::For(std::span<const double> terms) {
 }
 
 LACUNA_CLONED size_t AddSlices(std::span<const double> terms, Cuts cuts, SlicedSum& sum) {
-  const Cutter cut(cuts);
-  const int64_t before = sum.terms();
-  auto [high, middle, low, counts] = sum.lanes;
-  for (const double term : terms) {
-    const Lanes lanes = cut(term);
-    high += lanes[0];
-    middle += lanes[1];
-    low += lanes[2];
-    counts += lanes[3];
-  }
-  sum.lanes = {high, middle, low, counts};
-  return terms.size() - (sum.terms() - before);
+  return WithCutter(cuts, [&](const auto cut) {
+    const int64_t before = sum.terms();
+    auto [high, middle, low, counts] = sum.lanes;
+    for (const double term : terms) {
+      const Lanes lanes = cut(term);
+      high += lanes[0];
+      middle += lanes[1];
+      low += lanes[2];
+      counts += lanes[3];
+    }
+    sum.lanes = {high, middle, low, counts};
+    return terms.size() - (sum.terms() - before);
+  });
 }
 
 LACUNA_CLONED size_t AddSlices(std::span<const double> terms, Cuts cuts, const uint32_t* groups,
                                SlicedSum* sums) {
   using Four [[gnu::vector_size(32), gnu::aligned(8), gnu::may_alias]] = int64_t;
-  const Cutter cut(cuts);
-  int64_t fitting = 0;
-  alignas(64) int64_t sliced[kTermsAtOnce][4];
-  for (size_t first = 0; first < terms.size(); first += kTermsAtOnce) {
-    const size_t count = std::min(kTermsAtOnce, terms.size() - first);
-    for (size_t i = 0; i < count; ++i) {
-      const Lanes lanes = cut(terms[first + i]);
-      for (size_t lane = 0; lane < lanes.size(); ++lane) sliced[i][lane] = lanes[lane];
-      fitting += lanes[3] & 1;
-    }
+  return WithCutter(cuts, [=](const auto cut) {
+    SlicedSum all;
+    alignas(64) int64_t sliced[kTermsAtOnce][4];
+    for (size_t first = 0; first < terms.size(); first += kTermsAtOnce) {
+      const size_t count = std::min(kTermsAtOnce, terms.size() - first);
+      for (size_t i = 0; i < count; ++i) {
+        const Lanes lanes = cut(terms[first + i]);
+        for (size_t lane = 0; lane < lanes.size(); ++lane) sliced[i][lane] = lanes[lane];
+        all.lanes[3] += lanes[3];
+      }
 #pragma GCC unroll 4
-    for (size_t i = 0; i < count; ++i)
-      *reinterpret_cast<Four*>(&sums[groups[first + i]]) += *reinterpret_cast<Four*>(sliced[i]);
-  }
-  return terms.size() - fitting;
+      for (size_t i = 0; i < count; ++i)
+        *reinterpret_cast<Four*>(&sums[groups[first + i]]) += *reinterpret_cast<Four*>(sliced[i]);
+    }
+    return terms.size() - all.terms();
+  });
 }
 
 LACUNA_CLONED size_t ListMisfits(std::span<const double> terms, Cuts cuts, uint32_t* indexes) {
-  const Cutter cut(cuts);
-  for (size_t i = 0; i < terms.size(); ++i) indexes[i] = ~cut(terms[i])[3] & 1;
-  size_t count = 0;
-  for (size_t i = 0; i < terms.size(); ++i) {
-    const uint32_t is_misfit = indexes[i];
-    indexes[count] = static_cast<uint32_t>(i);
-    count += is_misfit;
-  }
-  return count;
+  return WithCutter(cuts, [=](const auto cut) {
+    for (size_t i = 0; i < terms.size(); ++i) indexes[i] = ~cut(terms[i])[3] & 1;
+    size_t count = 0;
+    for (size_t i = 0; i < terms.size(); ++i) {
+      const uint32_t is_misfit = indexes[i];
+      indexes[count] = static_cast<uint32_t>(i);
+      count += is_misfit;
+    }
+    return count;
+  });
 }
 
 }  // namespace lacuna::query::simd
