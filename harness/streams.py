@@ -99,10 +99,19 @@ class Stream:
         self.socket.sendall(b"%x\r\n%s\r\n" % (len(message), message))
 
     def listen(
-        self, tables: Mapping[str, Sequence[str] | None], site: str = "", relay_port: int = 0
+        self,
+        tables: Mapping[str, Sequence[str] | None],
+        site: str = "",
+        relay_port: int = 0,
+        insists: bool = False,
     ) -> None:
         """A table with None gets heads alone, and one with columns gets frames too."""
-        body = string(site) + string("") + struct.pack("<H", relay_port) + varint(len(tables))
+        body = (
+            string(site)
+            + string("")
+            + struct.pack("<H?", relay_port, insists)
+            + varint(len(tables))
+        )
         for table, columns in tables.items():
             body += string(table) + varint(0) + bytes([columns is not None])
             if columns is not None:

@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seconds", type=float, help="of faults (default: until 100,000 answers and 1,000 faults)")
     add("--hosts", type=int, default=32)
     add("--far-hosts", type=int, default=0, help="how many of them are at a far site")
+    add("--relays", action="store_true", help="followers relay frames, and so does a liar")
     add("--origins", type=int, default=5)
     add("--domains", type=sizes, default=[], help="how many origins each has, such as 4,2,2")
     add("--label", choices=("site", "rack"), default="site", help="what the domains are")

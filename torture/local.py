@@ -66,7 +66,7 @@ def drive(folder: Path, options: argparse.Namespace, isolated: bool) -> None:
     counts = {"catalog": 3, "origin": origins, "host": options.hosts, "publisher": 3}
     with Rig(folder, counts, isolated, options.far_hosts) as rig:
         rig.divide(options.label, options.domains)
-        rig.start()
+        rig.start(options.relays)
         bucket = Bucket(rig, options.seed, options.faults) if options.bucket else None
         bucket_lanes = [bucket.lane] if bucket else []
         rig.enter_context(gauging(rig.records, "here", folder))

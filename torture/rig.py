@@ -20,11 +20,21 @@ from harness.faketime import FAKETIME_VARIABLES, HAS_FAKETIME
 from harness.network import FarSite, Network
 from harness.node import Node
 from harness.program import ROOT, wait_until
-from torture.layout import AUDITOR, SPECIALISTS, domains_of, index_of, make_node, names, role_of
+from torture.layout import (
+    AUDITOR,
+    SPECIALISTS,
+    domains_of,
+    follows,
+    index_of,
+    make_node,
+    names,
+    role_of,
+)
 from torture.sources import SCALE
 
 HOST_LINK_MBIT_S = 20 * SCALE  # Slow enough for a fault to land inside a fill.
 FAR_ROUND_TRIP_MS = 40
+RELAYING_SITE = "without-origins"
 DISK_BYTES = 4 << 30
 PORTS_PER_NODE = 2  # etcd needs two, and so does a host behind a liar.
 
@@ -71,7 +81,8 @@ class Rig(contextlib.ExitStack):
         self._label = label
         self.domains = domains_of(sizes, self.everyone)
 
-    def start(self) -> None:
+    def start(self, relays: bool = False) -> None:
+        """With `relays`, the hosts that follow stand at a site without origins, as does a liar."""
         self.records.mkdir(parents=True)
         if self._isolated:
             site = FarSite(self.far, FAR_ROUND_TRIP_MS, HOST_LINK_MBIT_S) if self.far else None
@@ -91,11 +102,15 @@ class Rig(contextlib.ExitStack):
             if name in self.domains and role_of(name) in ("origin", "host"):
                 key = self._label if role_of(name) == "origin" else "site"
                 self.nodes[name].configure(**{key: self.domains[name]})
+            if relays and role_of(name) == "host" and follows(name):
+                self.nodes[name].configure(site=RELAYING_SITE)
             if role_of(name) == "host" and index_of(name) % 4 == 2:
                 self._put_behind_liar(name, *places[name])
         for role in ("catalog", "origin", "host"):
             self.start_nodes(self.names[role])
         self.start_nodes(SPECIALISTS)
+        if relays:
+            self._start_liar("torture.lying_relay", AUDITOR, self._address(AUDITOR), RELAYING_SITE)
 
     def bundle(self, name: str) -> Path:
         return self.folder / "nodes" / name
@@ -138,13 +153,18 @@ class Rig(contextlib.ExitStack):
 
     def _put_behind_liar(self, name: str, address: str, port: int) -> None:
         self.nodes[name].configure(peer_advertise=f"{address}:{port + 1}")
-        arguments = map(str, (self.bundle(name), self.records, address, port + 1, port))
-        line = [*self.enter(name), sys.executable, "-m", "torture.liar", *arguments]
+        self.liars[name] = self._start_liar("torture.liar", name, address, port + 1, port)
+
+    def _start_liar(self, module: str, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        """On that host's machine, with its certificate."""
+        words = map(str, (self.bundle(name), self.records, *arguments))
+        line = [*self.enter(name), sys.executable, "-m", module, *words]
         with (self.bundle(name) / "liar.log").open("w") as log:
             liar = subprocess.Popen(line, cwd=ROOT, stdout=subprocess.PIPE, stderr=log)
-        self.liars[name] = self.enter_context(liar)
+        self.enter_context(liar)
         self.callback(liar.kill)
         assert liar.stdout and liar.stdout.readline(), f"see {log.name}"
+        return liar
 
     def has_clock(self, name: str) -> bool:
         """etcd is written in Go, which libfaketime does not reach."""

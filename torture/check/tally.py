@@ -68,6 +68,11 @@ def _tally_following(history: History, verdict: Verdict) -> None:
             fetched[key] = max(fetched[key], table["bytes_fetched"])
     following = verdict.tallies["following"]
     following["KB fetched ahead, at least"] = sum(fetched.values()) // 1000
+    for counter in ("frames_from_origins", "frames_from_relays"):
+        most: dict[str, int] = defaultdict(int)
+        for status in history["status"]:
+            most[status["host"]] = max(most[status["host"]], status["reply"].get(counter, 0))
+        following[f"{counter.replace('_', ' ')}, at least"] = sum(most.values())
     following["publishes spread"] = sum("spread" in each for each in history.intents.values())
     following["spreads abandoned"] = len(history["abandoned"])
 

@@ -31,10 +31,10 @@ constexpr Duration kSteadyAfter = 5s;  // A stream that lasted so long has not f
 constexpr Duration kTidyInterval = 1s;
 // A stream that did not name the tier carries no head checks, so it is opened again now and then.
 constexpr Duration kUnnamedStreamMax = 1min;
-// A site without origins uses only so many, since its uplink carries each frame once from each.
-constexpr size_t kOriginsOfFarSite = 3;
 
-// The origins in the order in which this host tries them.
+// The origins in the order in which this host tries them. Hosts spread over the origins of their
+// own site, or with no site over all. Those of a site without origins keep together, to share
+// frames.
 std::vector<net::Address> InOrder(const net::Membership& membership, const net::Tier& tier,
                                   const std::string& site) {
   std::vector<net::Member> members =
@@ -44,8 +44,8 @@ std::vector<net::Address> InOrder(const net::Membership& membership, const net::
   });
   auto preferred = static_cast<size_t>(std::ranges::count_if(
       members, [&](const auto& member) { return !member.retiring && member.labels.site == site; }));
-  if (preferred == 0) preferred = site.empty() ? members.size() : kOriginsOfFarSite;
-  std::ranges::shuffle(std::span(members).first(std::min(preferred, members.size())),
+  if (site.empty()) preferred = members.size();
+  std::ranges::shuffle(std::span(members).first(preferred),
                        std::minstd_rand(std::random_device()()));
   std::vector<net::Address> origins;
   for (const net::Member& member : members) {
@@ -241,6 +241,7 @@ class ThreadedStreamer final : public Streamer {
       if (streamer_.peers_.enabled) listen.site = streamer_.peers_.site;
       if (may_relay_ && !own.empty()) streamer_.StartRelay();
       streamer_.AddRelaysPart(listen);
+      listen.insists = streamer_.untried_.empty();
 
       std::map<net::Address, frames::Wishes> by_relay;
       const Duration round_trip = streamer_.tier_.RoundTrip();
@@ -365,21 +366,20 @@ class ThreadedStreamer final : public Streamer {
   }
 
   void Run(const std::stop_token& stop) {
-    std::deque<net::Address> untried;
     size_t failures = 0;  // In a row, as are these two.
     size_t silences = 0;
     size_t refusals = 0;
     size_t origins = 0;
     while (AwaitWishes(stop)) {
-      if (untried.empty()) {
+      if (untried_.empty()) {
         const auto membership = tier_.GetMembership({After(kMembershipTimeout), stop});
         std::ranges::move(
             InOrder(membership.ok() ? *membership : net::Membership(), tier_, peers_.site),
-            std::back_inserter(untried));
-        origins = untried.size();
+            std::back_inserter(untried_));
+        origins = untried_.size();
       }
-      const net::Address origin = std::move(untried.front());
-      untried.pop_front();
+      const net::Address origin = std::move(untried_.front());
+      untried_.pop_front();
       const Deadline began = Clock::now();
       const auto silence_max =
           silences < kSilencesOfSlowLink ? frames::kSenderSilenceMax : kSilenceOfSlowLinkMax;
@@ -389,7 +389,7 @@ class ThreadedStreamer final : public Streamer {
       if (ended.code == Code::kCancelled || Clock::now() - began > kSteadyAfter) {
         failures = 0;
       }
-      if (ended.code == Code::kCancelled) untried.clear();
+      if (ended.code == Code::kCancelled) untried_.clear();
       silences = ended.reason == Reason::kTimeout ? silences + 1 : 0;
       refusals =
           ended.code == Code::kUnavailable || ended.code == Code::kCancelled ? 0 : refusals + 1;
@@ -437,6 +437,7 @@ class ThreadedStreamer final : public Streamer {
   std::deque<frames::Ask> unsent_ LACUNA_GUARDED_BY(mutex_);
 
   // Only for the streamer's thread.
+  std::deque<net::Address> untried_;  // The origins after the present one.
   bool tried_to_relay_ = false;
   std::unique_ptr<Relay> relay_;
   net::Address relays_at_;

@@ -13,7 +13,9 @@ void WriteColumns(ByteWriter& out, const Columns& columns) {
 
 Columns ReadColumns(ByteReader& in) {
   Columns columns;
-  for (size_t left = in.Count(); left > 0; --left) columns.emplace(in.String());
+  size_t left = in.Count();
+  if (left > kWishedColumnsMax) in.Reject();
+  for (; left > 0 && in.ok(); --left) columns.emplace(in.String());
   return columns;
 }
 

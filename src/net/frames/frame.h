@@ -21,6 +21,7 @@
 namespace lacuna::net::frames {
 
 inline constexpr uint64_t kFrameBytesMax = uint64_t{8} << 20;
+inline constexpr size_t kWishedColumnsMax = 4096;  // Of one table.
 
 // Names as files store them, in lower case.
 using Columns = std::set<std::string, std::less<>>;

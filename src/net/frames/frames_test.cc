@@ -37,7 +37,7 @@ TEST(StreamMessages, SurviveBeingCutAnywhere) {
   const format::Token token = FrameOf(7)->token();
   const std::vector<Message> messages = {
       Pulse(),
-      Listen{{{"t", {Columns{"a"}, 3}}, {"u", {}}}, "far", {"", 80}},
+      Listen{{{"t", {Columns{"a"}, 3}}, {"u", {}}}, "far", {"", 80}, true},
       Ask{1, "{}"},
       Late{"t", 5, Address{"relay", 80}},
       Heads{{{"t", token}, {"u", std::nullopt}}},

@@ -43,6 +43,7 @@ void Read(ByteReader& /*in*/, FramePtr& /*frame*/) {}
 void Write(ByteWriter& out, const Listen& listen) {
   out.String(listen.site);
   WriteAddress(out, listen.relays_at);
+  out.U8(listen.insists ? 1 : 0);
   out.Varint(listen.tables.size());
   for (const auto& [table, wish] : listen.tables) {
     out.String(table);
@@ -55,14 +56,13 @@ void Write(ByteWriter& out, const Listen& listen) {
 void Read(ByteReader& in, Listen& listen) {
   listen.site = in.String();
   listen.relays_at = ReadAddress(in);
+  listen.insists = in.U8() != 0;
   size_t left = in.Count();
   if (left > kListenedTablesMax) in.Reject();
   for (; left > 0 && in.ok(); --left) {
     Wish& wish = listen.tables[ReadTable(in)];
     wish.after = in.Varint();
-    if (in.U8() != 0 && wish.columns.emplace(ReadColumns(in)).size() > kWishedColumnsMax) {
-      in.Reject();
-    }
+    if (in.U8() != 0) wish.columns = ReadColumns(in);
   }
 }
 

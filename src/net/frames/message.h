@@ -22,9 +22,12 @@ inline constexpr std::string_view kStreamPath = "/v1/stream";
 inline constexpr uint64_t kReadersMessageBytesMax = uint64_t{1} << 20;
 inline constexpr uint64_t kSendersMessageBytesMax = kFrameBytesMax + kReadersMessageBytesMax;
 inline constexpr size_t kListenedTablesMax = 4096;
-inline constexpr size_t kWishedColumnsMax = 4096;  // Of one table.
-inline constexpr size_t kAsksMax = 64;             // That wait for their answers.
+inline constexpr size_t kAsksMax = 64;  // That wait for their answers.
 inline constexpr size_t kAskBytesMax = 16 << 10;
+// The hosts of a site without origins try the origins in one order, and an origin ends the stream
+// of any beyond this many. So the site's uplink carries each frame once for each full tree of
+// relays.
+inline constexpr size_t kSiteHostsMax = 1000;
 
 // From either end, when it has had nothing else to say for a while.
 struct Pulse {
@@ -49,6 +52,9 @@ struct Listen {
   std::string site;
   // Where it relays. Port 0: it does not. An empty name: the address that the stream comes from.
   Address relays_at;
+  // The host has no other origin left to try. Otherwise an origin may send it on: see
+  // kSiteHostsMax.
+  bool insists = false;
   bool operator==(const Listen&) const = default;
 };
 

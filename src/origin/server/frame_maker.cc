@@ -279,10 +279,10 @@ FramePtr FrameMaker::MakeHere(const format::Token& token, const Columns& columns
   MutexLock lock(mutex_);
   std::erase_if(asked_at_, [&](auto& entry) { return now - entry.second > kColumnStaysWantedFor; });
   for (const std::string& column : columns) asked_at_[{token.table, column}] = now;
-  Columns all;
+  Columns all = columns;
   for (auto asked = asked_at_.lower_bound({token.table, ""});
        asked != asked_at_.end() && asked->first.first == token.table; ++asked) {
-    all.insert(asked->first.second);
+    if (all.size() < net::frames::kWishedColumnsMax) all.insert(asked->first.second);
   }
   if (!slots_.Contains(token.root)) slots_.Put(token.root, std::make_shared<Slot>(), 1);
   const std::shared_ptr<Slot> slot = *slots_.Find(token.root);

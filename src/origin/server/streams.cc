@@ -38,7 +38,8 @@ std::optional<format::Token> HeadOf(const History& history) {
 }  // namespace
 
 // One host's stream. Other threads use it only under the mutex of Streams, and only while it is
-// among their sessions.
+// among their sessions. The analysis of locks can't follow that mutex through `streams_`, so the
+// methods whose names end in Locked are not checked.
 class Streams::Session final : public frames::Party {
  public:
   Session(Streams& streams, net::AsyncExchange& exchange, net::Signal wake) LACUNA_UNCHECKED
@@ -57,8 +58,10 @@ class Streams::Session final : public frames::Party {
   Status Hear(frames::Message message) override {
     if (auto* const ask = std::get_if<frames::Ask>(&message)) return BeginCheck(*ask);
     const MutexLock lock(streams_.mutex_);
-    if (auto* const listen = std::get_if<frames::Listen>(&message))
+    if (auto* const listen = std::get_if<frames::Listen>(&message)) {
+      if (!std::exchange(has_listened_, true)) LACUNA_TRY(JoinSiteLocked(*listen));
       ListenLocked(std::move(*listen));
+    }
     if (const auto* const late = std::get_if<frames::Late>(&message)) HearLateLocked(*late);
     return {};
   }
@@ -97,7 +100,9 @@ class Streams::Session final : public frames::Party {
 
   void OnEnd() override {
     const MutexLock lock(streams_.mutex_);
-    ListenLocked({.site = site_});
+    ListenLocked({});
+    if (!site_.empty() && --streams_.hosts_by_site_.at(site_) == 0)
+      streams_.hosts_by_site_.erase(site_);
     streams_.sessions_.erase(id_);
   }
 
@@ -211,13 +216,22 @@ class Streams::Session final : public frames::Party {
            });
   }
 
+  Status JoinSiteLocked(const frames::Listen& listen) LACUNA_UNCHECKED {
+    if (listen.site.empty() || HasOrigins(listen.site)) return {};
+    size_t& hosts = streams_.hosts_by_site_[listen.site];
+    if (hosts >= frames::kSiteHostsMax && !listen.insists) {
+      return Fail(Code::kOverloaded, Reason::kOverloaded, "its site has {} hosts here already",
+                  hosts);
+    }
+    ++hosts;
+    site_ = listen.site;
+    owes_leave_to_relay_ = true;
+    return {};
+  }
+
   void ListenLocked(frames::Listen listen) LACUNA_UNCHECKED {
     const Deadline now = Clock::now();
     std::erase_if(listen.tables, [&](const auto& entry) { return !client_.MayRead(entry.first); });
-    if (!std::exchange(has_listened_, true) && !listen.site.empty() && !HasOrigins(listen.site)) {
-      site_ = std::move(listen.site);
-      owes_leave_to_relay_ = true;
-    }
     if (listen.relays_at.host.empty() && listen.relays_at.port != 0) {
       listen.relays_at.host = exchange_.remote_address().host;
     }

@@ -78,6 +78,7 @@ class Streams {
   net::frames::Window window_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, Table> tables_ LACUNA_GUARDED_BY(mutex_);
   std::map<net::frames::RelayTree::Member, Session*> sessions_ LACUNA_GUARDED_BY(mutex_);
+  std::map<std::string, size_t> hosts_by_site_ LACUNA_GUARDED_BY(mutex_);  // Without origins.
   uint64_t sessions_begun_ LACUNA_GUARDED_BY(mutex_) = 0;
   size_t frame_wishes_ LACUNA_GUARDED_BY(mutex_) = 0;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "net/channel_stage.h"
 #include "net/claim_wire.h"
 #include "origin/store/database.h"
 
@@ -114,6 +115,7 @@ Status Leases::Add(const std::string& table, const std::string& stage,
   renewed.ended = false;
   ProlongLocked(table, renewed, After(grace_));
   QueueRowsLocked(kRenew, table, stage, blobs, WallMicros());
+  if (stage.starts_with(net::kChannelStagePrefix)) return {};  // Durable with the next Flush().
   const std::shared_ptr<Batch> batch = open_batch_;
   lock.unlock();
   return Write(batch);

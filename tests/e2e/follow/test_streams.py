@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import resource
 import shutil
 import socket
 import ssl
@@ -242,7 +243,7 @@ def test_a_stalled_reader_delays_nobody_and_then_skips(make_cluster, open_feed, 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_hosts_at_a_far_site_relay_and_go_round_a_relay_that_fails(make_cluster, open_feed, fault):
-    cluster = make_cluster(hosts=3, site="far")
+    cluster = make_cluster(origins=3, hosts=3, site="far")
     feed = open_feed(cluster)
     feed.write()
     follow(feed, *cluster.hosts)
@@ -260,6 +261,29 @@ def test_hosts_at_a_far_site_relay_and_go_round_a_relay_that_fails(make_cluster,
     if fault == "pause":
         relay.resume()
         assert relay.rows(SQL) == [feed.answer]
+
+
+@pytest.mark.release_only
+def test_an_origin_takes_a_thousand_hosts_of_a_far_site_and_those_that_insist(make_cluster):
+    cluster = make_cluster(clock=True)
+    publish(cluster, numbers(1))
+    context = tls_context(cluster.host.config)
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with contextlib.ExitStack() as stack, cluster.origin.controls.clock_at(0):
+
+        def is_taken(site, insists=False):
+            stream = Stream.open(cluster.origin.address, context)
+            stack.callback(stream.close)
+            stream.listen({"t": None}, site=site, insists=insists)
+            return any(message.type == Type.HEADS for message in stream)
+
+        assert all(is_taken("far") for _ in range(1000))
+        assert [is_taken("far"), is_taken("far", insists=True), is_taken("other")] == [
+            False,
+            True,
+            True,
+        ]
 
 
 def middles_of_pieces(frame):
