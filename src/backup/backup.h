@@ -33,7 +33,8 @@ struct BackupOutcome {
 Result<BackupOutcome> Backup(net::Tier& tier, BackupPlace& place, const BackupRequest& request,
                              const publish::Workspace& workspace);
 
-// Puts the tables, or with none named all, onto a tier that lacks them, under the same tokens.
+// Puts the tables, or with none named all, onto a tier that lacks them, under the same tokens. A
+// table of which the tier has only the earlier versions is brought up to date.
 Result<BackupOutcome> Restore(net::Tier& tier, BackupPlace& place,
                               const std::vector<std::string>& tables,
                               const publish::Workspace& workspace);

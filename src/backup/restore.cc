@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "backup/backup.h"
+#include "backup/catch_up.h"
 #include "backup/partners.h"
 #include "backup/shortfall.h"
 #include "backup/tag_names.h"
@@ -109,7 +110,7 @@ Status StageHistory(net::Tier& tier, const Versions& versions) {
 
 // What the tier has under the name of one of a backup's tables.
 struct Counterpart {
-  uint64_t head = 0;  // 0 unless it has the backup's history
+  uint64_t head = 0;  // 0 unless it has the backup's history, or the start of it
   Versions shared;    // the backup's, of which those have expired that have on either side
   Status verdict;     // A failure unless it has every version that the backup has, or none.
 };
@@ -131,18 +132,23 @@ Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
   LACUNA_TRY(reply);
   const net::HeadsReply::Found& found = reply->tables.front();
   if (!found.version && !found.dropped) return Counterpart();
-  if (!found.version || !found.descends) {
+  const uint64_t latest = found.version ? found.version->token.number : 0;
+  const bool is_behind =
+      latest > 0 && latest < head.number && versions[latest - 1].token == found.version->token;
+  if (!found.version || (!found.descends && !is_behind)) {
     return Counterpart{
         .verdict = Fail(
             Code::kConflict, Reason::kTableExists,
             "the tier has {} table {}, so the backup's is left out; restore it onto an empty tier",
             found.dropped ? "dropped a" : "another", head.table)};
   }
-  Counterpart counterpart{found.version->token.number, versions};
-  LACUNA_ASSIGN(const Versions theirs, tier.History(head.table, {head.number, head.number}));
+  Counterpart counterpart{latest, versions};
+  const uint64_t last = std::min(latest, head.number);
+  LACUNA_ASSIGN(const Versions theirs, tier.History(head.table, {last, last}));
   for (const net::Version& version : theirs) {
     net::Version& ours = counterpart.shared.at(version.token.number - 1);
-    if (!version.expired || std::exchange(ours.expired, true) || !counterpart.verdict) continue;
+    if (!version.expired || std::exchange(ours.expired, true) || !counterpart.verdict || is_behind)
+      continue;
     counterpart.verdict =
         Fail(Code::kConflict, Reason::kTableExists,
              "the tier has a table {0}, whose version {1} has {2}, and stays so; to "
@@ -255,12 +261,15 @@ class Restorer {
       LACUNA_ASSIGN(theirs_[table], FindCounterpart(tier_, versions));
     }
     LACUNA_TRY(JudgeHalvesWithTier());
+    LACUNA_TRY(CheckAllCanCatchUp());
     BackupOutcome outcome;
     for (auto& [table, counterpart] : theirs_) {
       Versions& versions = index_.tables.at(table);
       BackupTally tally{.head = versions.back().token,
                         .followed = counterpart.head > versions.size()};
-      if (counterpart.head > 0) {
+      if (counterpart.head > 0 && counterpart.head < versions.size()) {
+        if (counterpart.verdict) LACUNA_TRY(UploadLater(versions, counterpart, tally));
+      } else if (counterpart.head > 0) {
         LACUNA_TRY(Mend(versions, counterpart, tally));
       } else if (counterpart.verdict) {
         LACUNA_TRY(Upload(versions, counterpart, tally));
@@ -276,6 +285,8 @@ class Restorer {
     std::erase_if(theirs_, [](const auto& table) { return !table.second.verdict; });
     outcome.verdict = shortfall_.Verdict("restore");
     if (index_.tables.empty()) LACUNA_TRY(outcome.verdict);
+    Heads heads = TheirHeads();
+    LACUNA_TRY(CatchUp(tier_, index_, heads, workspace_));
     LACUNA_TRY(Commit());
     for (const BackupTally& tally : outcome.tallies) {
       if (!tally.followed) continue;
@@ -317,6 +328,35 @@ class Restorer {
       }
     }
     return {};
+  }
+
+  Heads TheirHeads() const {
+    Heads heads;
+    for (const auto& [table, counterpart] : theirs_) heads[table] = counterpart.head;
+    return heads;
+  }
+
+  // One table that stayed behind could leave the others with halves of commits, so it stops all.
+  Status CheckAllCanCatchUp() const {
+    for (const auto& [table, counterpart] : theirs_) {
+      if (counterpart.head > 0 && counterpart.verdict)
+        LACUNA_TRY(CheckCanCatchUp(index_, TheirHeads(), table));
+    }
+    return {};
+  }
+
+  // For a table of which the tier has the earlier versions. What the tier has let expire stays so.
+  Status UploadLater(Versions& versions, const Counterpart& counterpart, BackupTally& tally) {
+    const std::string& table = tally.head.table;
+    versions = counterpart.shared;
+    tier_.SetStage(table, CatchUpStage(tally.head));
+    LACUNA_ASSIGN(Blobs blobs, folder_.Walk(versions));
+    LACUNA_TRY(CopyToTier(tier_, folder_, blobs, IfPresent::kBelieve, workspace_, tally));
+    notes_.push_back(std::format("brought {} from version {} up to {}", table, counterpart.head,
+                                 versions.size()));
+    if (blobs.lost.empty()) return {};
+    return Fail(Code::kCorrupt, Reason::kDamagedBackup, "{} can't be brought up to date, since {}",
+                table, folder_.DescribeLoss(table, blobs));
   }
 
   // Puts back what the origins have lost of a table that they have.
