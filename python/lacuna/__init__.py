@@ -20,6 +20,7 @@ from lacuna._errors import (
     Stale,
 )
 from lacuna._host import Host, connect
+from lacuna._publish import publish
 from lacuna._result import Result
 from lacuna._snapshot import Snapshot
 from lacuna._subscription import Subscription, Update
@@ -43,5 +44,6 @@ __all__ = [
     "Update",
     "Writer",
     "connect",
+    "publish",
     "writer",
 ]

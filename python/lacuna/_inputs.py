@@ -95,6 +95,28 @@ def encode_table(name: str, data: Any, index_columns: set[str] | None = None) ->
         return _encode(_from_pandas(data))
 
 
+def lasting_table(data: Any) -> pa.Table:
+    """The rows that a writer would store of `data`, without the metadata of its schema."""
+    with _blaming("the frame"):
+        if _is_of("polars", data, "DataFrame"):
+            _refuse_polars_objects(data)
+            data = data.to_arrow()  # Without views of text, which Parquet's writer lacks.
+    table = pa.ipc.open_stream(encode_table("frame", data, set())).read_all()
+    for index in (table.schema.pandas_metadata or {}).get("index_columns", []):
+        # Arrow keeps such an index as it is when the rows are sorted or filtered.
+        if isinstance(index, dict) and (index["name"], index["start"], index["step"]) != (
+            None,
+            0,
+            1,
+        ):
+            raise BadValue(
+                "the table's pandas index is only in its metadata. Give the frame itself, or "
+                "convert it with preserve_index=True to store the index, or False to leave it out",
+                "bad_arrow_data",
+            )
+    return table.replace_schema_metadata()
+
+
 def _unnamed_levels(index: Any) -> list[Any]:
     """The values of each level without a name, which may be ids or mere row numbers."""
     pandas = sys.modules["pandas"]

@@ -1,0 +1,120 @@
+"""Saving a frame or Parquet files in a table, through `lacuna publish`."""
+
+import hashlib
+import json
+import logging
+import os
+import re
+import subprocess
+import tempfile
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from lacuna._errors import BadValue, Error, Missing, QueryError, Stale
+from lacuna._inputs import lasting_table
+
+_ERRORS: dict[int, type[Error]] = {1: QueryError, 2: QueryError, 3: Missing, 4: Stale}
+_log = logging.getLogger("lacuna")
+
+
+def publish(  # noqa: PLR0913 (each is a flag of the command)
+    table: str,
+    data: Any,
+    config: str | os.PathLike[str] | None = None,
+    *,
+    append: bool = False,
+    replace_where: str | None = None,
+    upsert_by: str | Sequence[str] | None = None,
+    id: str | None = None,
+    by_values: bool = False,
+    reapply: bool = False,
+    allow_duplicates: bool = False,
+) -> str:
+    """Makes one version of a table, creating the table if need be, and returns its token.
+
+    `data` is an Arrow, pandas or Polars table, a dict of columns, or one or more paths of Parquet
+    files and folders. `config` is a publisher's. The other arguments are the flags of
+    `lacuna publish`. Without `replace_where` or `upsert_by`, the rows go last.
+
+    The same data goes in once, so a call that was interrupted can be made again. A table that a
+    frame creates goes by values, and a frame's upsert is always applied.
+    """
+    common = [] if config is None else [f"--config={os.path.expanduser(config)}"]
+    if upsert_by is not None and not isinstance(upsert_by, str):
+        upsert_by = ",".join(upsert_by)
+    paths = _as_paths(data)
+    flags = []
+    with tempfile.TemporaryDirectory(prefix="lacuna-") as folder:
+        if paths is None:
+            # Equal frames get equal names, unless the caller says that this is another run.
+            run = id if id is not None else uuid.uuid4().hex if allow_duplicates else ""
+            paths = [_write(data, Path(folder), run)]
+            flags.append(f"--base={folder}")
+            reapply = upsert_by is not None
+            by_values = by_values or not _exists(table, common)
+        values = {"replace-where": replace_where, "upsert-by": upsert_by, "id": id}
+        switches = {"append": append, "by-values": by_values, "reapply": reapply}
+        switches["allow-duplicates"] = allow_duplicates
+        flags += [f"--{flag}={value}" for flag, value in values.items() if value is not None]
+        flags += [f"--{flag}" for flag, is_on in switches.items() if is_on]
+        return _run("publish", *common, *flags, "--", table, *paths).strip()
+
+
+def _as_paths(data: Any) -> list[str] | None:
+    some = data if isinstance(data, list | tuple) else [data]
+    if not all(isinstance(one, str | os.PathLike) for one in some):
+        return None
+    if not some:
+        raise BadValue("there is nothing to publish: the list of paths is empty", "no_files")
+    return [os.path.expanduser(one) for one in some]
+
+
+def _write(frame: Any, folder: Path, run: str) -> str:
+    path = folder / "frame"
+    try:
+        pq.write_table(lasting_table(frame), path, row_group_size=128 << 10, compression="zstd")
+    except pa.ArrowException as error:
+        raise BadValue(f"Parquet can't hold the frame: {error}", "bad_arrow_data") from error
+    with path.open("rb") as file:
+        digest = hashlib.file_digest(file, lambda: hashlib.sha256(run.encode()))
+    return str(path.rename(folder / f"frame-{digest.hexdigest()[:16]}.parquet"))
+
+
+def _exists(table: str, common: list[str]) -> bool:
+    tables = json.loads(_run("tables", *common, "--json"))
+    return any(known["table"] == table.lower() for known in tables)
+
+
+def _run(*words: str) -> str:
+    program = os.environ.get("LACUNA_BIN", "lacuna")
+    try:
+        done = subprocess.run(
+            [program, *words],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            encoding="utf-8",
+            errors="replace",
+            check=False,
+        )
+    except OSError as error:
+        raise Error(
+            f"cannot run {program}: {error.strerror}. "
+            "Put the `lacuna` program on the PATH, or name it in LACUNA_BIN.",
+            "no_program",
+        ) from None
+    if done.returncode == 0:
+        for note in done.stderr.splitlines():
+            _log.warning("%s", note.removeprefix("lacuna: "))
+        return done.stdout
+    last = re.search(r"^lacuna: (?:error|refused as \w+ \((\w+)\)): ", done.stderr, re.MULTILINE)
+    message = done.stderr[last.end() if last else 0 :].strip()
+    reason = last if last and last[1] else re.search(r"\[(\w+)\]", message)
+    raise _ERRORS.get(done.returncode, Error)(
+        message or f"`lacuna {words[0]}` ended with status {done.returncode}",
+        reason[1] if reason else "",
+    )
