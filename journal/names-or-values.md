@@ -38,19 +38,18 @@ corrected row's neighbour had gone. By values no such replacement exists. An ups
 deletes, and every other change only renumbers (`change/carried_moves.cc`). What an upsert stores and what hosts fetch
 is the same as in 0.5.0, less two notes. A reader that wants a version as plain files must still weave, as `export` does.
 
-The price: a day whose rows were all corrected has no file whose place a reload could take, so `--replace-where` asks for
-`--append` or `--before` there.
+A day whose rows were all corrected has no file whose place a reload could take. At first `--replace-where` asked for `--before`
+there, but between two such days there is no file to name. So the new file is now stored last, and moved whole to where the first
+replaced row stood. That is one more move, and still compares no key. A span that starts inside a file that stays is still refused.
 
 ## Tables of earlier releases
 
-No format changed, so a rolling upgrade needs no step. The mode is a property of the root.
+The mode is a property of the root, and [format 5](format-5.md) locks earlier publishers out.
 
 - A table with moves, or with notes of upserts or of exported corrections, goes by values.
 - 0.5.0's notes on rewrites and replacements are read as folds (`rules/record/earlier_notes.cc`).
 - Earlier releases noted no replacement. If the log has one, and a file of such a release came with it or later, a name
   is refused as a scope until the user vouches once with `--allow-duplicates`.
-
-A publisher of an earlier release is not locked out, and keeps its bugs until it is upgraded. That needs a new root format.
 
 ## Where the code departs from the first design
 

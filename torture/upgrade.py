@@ -63,6 +63,8 @@ class Upgrade:
                 # The first time, the old publisher and half of the hosts go on with its result.
                 dataclasses.replace(publisher, program=LACUNA).index(TABLES[0])
             publisher.program = LACUNA
+            for table in TABLES:
+                self._cluster.run("upgrade", table, program=LACUNA)
             self._recorder.write("upgraded")
             with Crew([partial(publisher.run, think_s=PUBLISH_THINK_S)]):
                 load.work_for(5 * step_s)

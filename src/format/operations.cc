@@ -10,6 +10,7 @@ Effects EffectsOf(std::string_view operation) {
   // A deletion, a sync and a rollback may do anything.
   constexpr auto kTable = std::to_array<std::pair<std::string_view, Effects>>({
       {"index", 0},
+      {"upgrade", 0},
       {"compact", kMergesFiles},
       {"alter", kAlters},
       {"drop-column", kAlters},

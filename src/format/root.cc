@@ -5,13 +5,15 @@
 #include "base/bytes.h"
 #include "format/codec.h"
 #include "format/magic.h"
+#include "format/rules_since.h"
 
 namespace lacuna::format {
 namespace {
 
-constexpr Magic kMagic{"LCRT", 4, "root"};
+constexpr Magic kMagic{"LCRT", 5, "root"};
 constexpr uint8_t kFormatWithMarks = 3;
 constexpr uint8_t kFormatWithMoves = 4;
+constexpr uint8_t kFormatOfUpgraded = 5;
 constexpr size_t kColumnBytesMin = 5;
 
 Column ReadColumn(ByteReader& in) {
@@ -106,7 +108,8 @@ Result<Root> Root::Parse(std::string_view bytes) {
   root.tree.summary = ReadSummary(in, version >= kFormatWithMarks);
   root.tree.next_position = in.Varint();
   if (version > 1) ReadAdditions(in, root);
-  if (version >= kFormatWithMoves) root.tree.moves = in.Hash();
+  if (version == kFormatWithMoves) root.tree.moves = in.Hash();
+  if (version >= kFormatOfUpgraded) root.tree.moves = ReadOptionalHash(in);
 
   // A later column would take over such an id's bounds, and later files would read as null.
   const auto is_possible = [&](const Column& column) {
@@ -137,6 +140,7 @@ std::string Root::Encode() const {
   uint8_t version = plain ? 1 : 2;
   if (tree.summary.marked_rows > 0) version = kFormatWithMarks;
   if (tree.moves) version = kFormatWithMoves;
+  if (RulesSince(*this)) version = kFormatOfUpgraded;
   ByteWriter out;
   kMagic.Write(out, version);
   out.String(table);
@@ -163,7 +167,11 @@ std::string Root::Encode() const {
   WriteSummary(tree.summary, version >= kFormatWithMarks, out);
   out.Varint(tree.next_position);
   if (version > 1) out.Raw(additions);
-  if (tree.moves) out.Hash(*tree.moves);
+  if (version >= kFormatOfUpgraded) {
+    WriteOptionalHash(tree.moves, out);
+  } else if (tree.moves) {
+    out.Hash(*tree.moves);
+  }
   return out.Take();
 }
 

@@ -12,11 +12,18 @@ Result<std::vector<format::Root>> ReadRoots(Tier& tier, const std::string& table
   std::vector<BlobId> blobs;
   blobs.reserve(tokens.size());
   for (const format::Token& token : tokens) blobs.push_back({BlobKind::kPage, token.root});
-  std::vector<format::Root> roots(tokens.size());
+  std::vector<Result<format::Root>> parsed(tokens.size(), format::Root());
   LACUNA_TRY(tier.GetMetadata(table, blobs, [&](size_t i, const std::string& bytes) -> Status {
-    LACUNA_ASSIGN(roots[i], format::Root::Parse(bytes, tokens[i]));
+    Result<format::Root> root = format::Root::Parse(bytes, tokens[i]);
+    // A later release's root is no damaged copy, and no other origin has a better one.
+    if (!root.ok() && root.error().reason != Reason::kUnknownFormat) return root.error();
+    parsed[i] = std::move(root);
     return {};
   }));
+  std::vector<format::Root> roots;
+  for (Result<format::Root>& root : parsed) {
+    LACUNA_ASSIGN(roots.emplace_back(), std::move(root));
+  }
   return roots;
 }
 

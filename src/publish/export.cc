@@ -6,10 +6,12 @@
 #include <arrow/ipc/reader.h>
 #include <arrow/type.h>
 #include <arrow/util/key_value_metadata.h>
+#include <fcntl.h>
 #include <parquet/arrow/schema.h>
 #include <parquet/metadata.h>
 #include <parquet/properties.h>
 #include <parquet/statistics.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -26,6 +28,7 @@
 #include "mend/reencode.h"
 #include "mend/without_columns.h"
 #include "publish/export/export_paths.h"
+#include "publish/export/export_stamp.h"
 #include "publish/export/live_files.h"
 #include "publish/export/wide_differences.h"
 #include "publish/input/input_files.h"
@@ -182,7 +185,11 @@ class Exporter {
       return {};
     }));
     std::set<Path> folders;
+    const auto [seconds, nanos] = std::ldiv(NewExportStamp(), std::nano::den);
+    const std::array<timespec, 2> stamp = {{{0, UTIME_OMIT}, {seconds, nanos}}};
     for (const Path path : paths) {
+      // Where a file system refuses this, a publish of these files only has more to ask.
+      std::ignore = ::utimensat(AT_FDCWD, (folder_ / path).c_str(), stamp.data(), 0);
       for (Path folder = path.parent_path(); !folder.empty(); folder = folder.parent_path())
         folders.insert(folder_ / folder);
     }

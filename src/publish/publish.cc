@@ -8,6 +8,7 @@
 #include "net/placement.h"
 #include "publish/command/publication.h"
 #include "publish/leftovers.h"
+#include "publish/upgrade.h"
 
 namespace lacuna::publish {
 
@@ -80,6 +81,11 @@ Result<Rehearsal> Rehearse(Table& table, const PublishRequest& request,
   Rehearsal rehearsal;
   rehearsal.verdict = publication.DraftOn(publication.head(), problems).status();
 
+  // Jobs are tried before the upgrade, so a dry run goes on without it.
+  if (const std::optional<Snapshot>& head = publication.head()) {
+    const Status may_follow = CheckNeedsNoUpgrade(table, head->root, request.typed);
+    if (!may_follow.ok()) workspace.note("a real run would say: " + may_follow.error().message);
+  }
   rehearsal.files_read = publication.files().size();
   if (!rehearsal.verdict.ok() && !request.keys.upsert_by.empty()) return rehearsal;
   LACUNA_ASSIGN(const std::vector<const StagedFile*> added, publication.NewFiles());

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "format/new_table.h"
+#include "format/rules_since.h"
 #include "format/tree/tree.h"
 #include "publish/head/history.h"
 
@@ -36,6 +37,7 @@ Result<Since> CommitsSince(Table& table, uint64_t number, const net::Version& he
 
 // As opposed to a failure to find out.
 bool IsRefusal(const Error& error) {
+  if (error.reason == Reason::kUnknownFormat) return false;  // The table needs its upgrade.
   return error.code == Code::kConflict || error.code == Code::kInvalid ||
          error.code == Code::kNotFound || error.code == Code::kStale;
 }
@@ -61,6 +63,15 @@ Result<bool> HasRemovedNameAgain(const Ask& ask, const Snapshot& head,
   return false;
 }
 
+Result<bool> HasAllFiles(const Ask& ask, const format::Root& root) {
+  const auto keys = std::views::keys(ask.files);
+  const std::vector<std::string> names(keys.begin(), keys.end());
+  LACUNA_ASSIGN(const auto found, format::FindFiles(root.tree, ask.part.table, names));
+  return std::ranges::equal(found, ask.files, [](const auto& named, const auto& file) {
+    return named && named->id == file.second;
+  });
+}
+
 // Whether the command, taken as a new one, would find nothing left to do. It may be refused for
 // that, as when a file that it removes is gone.
 Result<bool> IsDone(const Ask& ask, const Snapshot& head, const net::Version& earlier) {
@@ -71,12 +82,7 @@ Result<bool> IsDone(const Ask& ask, const Snapshot& head, const net::Version& ea
   if (!IsRefusal(again.error())) return again.error();
   LACUNA_ASSIGN(const bool would_remove, HasRemovedNameAgain(ask, head, earlier));
   if (would_remove) return false;
-  const auto keys = std::views::keys(ask.files);
-  const std::vector<std::string> names(keys.begin(), keys.end());
-  LACUNA_ASSIGN(const auto found, format::FindFiles(head.root.tree, ask.part.table, names));
-  return std::ranges::equal(found, ask.files, [](const auto& named, const auto& file) {
-    return named && named->id == file.second;
-  });
+  return HasAllFiles(ask, head.root);
 }
 
 bool HasRequest(const Ask& ask, const net::Receipt& earlier) {
@@ -177,6 +183,38 @@ Status FindReceipts(std::span<const Ask> asks, std::span<const Head> heads, Run&
   return {};
 }
 
+// For a --replace-all that has no receipt. A run is known by its files in their order, and releases
+// have listed folders in different orders. So this looks for interrupted runs that may have had the
+// same files. A run that the user has named is a new one, and settles them.
+Status CheckNoReplacementInDoubt(const Ask& ask, const Snapshot& head, Run& run) {
+  Table& table = ask.part.table;
+  const net::ReceiptsRequest request{.verb = net::kCommitVerb,
+                                     .open_with = std::string(net::kSeriesIdPrefix)};
+  LACUNA_ASSIGN(const net::ReceiptsReply reply, table.tier().Receipts(table.name(), request));
+  for (const net::Receipt& open : reply.open) {
+    if (open.number < format::FirstVersionNumber(head.root)) continue;
+    LACUNA_ASSIGN(const net::Version made, table.tier().Resolve(table.name(), open.number));
+    if (made.operation != "replace-all") continue;
+    LACUNA_ASSIGN(const Since since,
+                  CommitsSince(table, open.number, head.version, Since::kAppends));
+    if (since == Since::kUpkeep) continue;
+    // Once its version has expired, only the head can tell, and only while it has those files.
+    const bool is_old = open.number < format::RulesSince(head.root).value_or(UINT64_MAX);
+    LACUNA_ASSIGN(const Snapshot then, made.expired ? head : table.Open(made));
+    LACUNA_ASSIGN(const bool is_alike, made.expired&& is_old ? true : HasAllFiles(ask, then.root));
+    if (!is_alike) continue;
+    if (!run.is_named()) {
+      return Fail(Code::kConflict, Reason::kRetryUndone,
+                  "nothing was changed: a --replace-all that may have had these files made {}@{} "
+                  "and was interrupted, and there have been changes since. If this is its retry, "
+                  "nothing is left to do. To replace all rows again, add `--id {}` [retry_undone]",
+                  table.name(), open.number, HexEncode(RandomBytes(kNewIdBytes)));
+    }
+    run.TakeOver(open.id);
+  }
+  return {};
+}
+
 Result<Recalled> RecallRun(std::span<const Ask> asks, std::span<const Head> heads, Run& run,
                            const Workspace& workspace) {
   Receipts receipts(asks.size());
@@ -189,6 +227,8 @@ Result<Recalled> RecallRun(std::span<const Ask> asks, std::span<const Head> head
 
   Recalled recalled{.outcomes = std::vector<std::optional<Outcome>>(asks.size())};
   for (size_t i = 0; i < asks.size(); ++i) {
+    if (!receipts[i] && heads[i] && asks[i].replaces_all)
+      LACUNA_TRY(CheckNoReplacementInDoubt(asks[i], *heads[i], run));
     if (!receipts[i]) continue;
     LACUNA_ASSIGN(recalled.outcomes[i], Repeat(asks[i], run, heads[i], *receipts[i], workspace));
   }

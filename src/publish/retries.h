@@ -36,6 +36,7 @@ struct Ask {
   // other than by the names below.
   bool reaches_later_rows = false;
   bool may_read_the_clock = false;  // So it may take other rows of the very same table.
+  bool replaces_all = false;
   // The names that its removals stand for in that version. Optional.
   std::function<Result<std::set<std::string>>(const format::Root&)> removed_names;
   // Whether a head still has what an earlier run did, where the drafter can't tell. Optional.

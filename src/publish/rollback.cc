@@ -13,6 +13,7 @@
 #include "publish/input/reencoding.h"
 #include "publish/retries.h"
 #include "publish/rows/sort_order.h"
+#include "publish/upgrade.h"
 #include "rules/record/contents.h"
 
 namespace lacuna::publish {
@@ -28,6 +29,7 @@ void KeepSettings(const format::Root& head, format::Root& draft, const Workspace
   keep(kKeepEncodingProperty);
   keep(kMarksProperty);
   keep(kGoesByProperty);
+  keep(kUnrecordedRollbackProperty);
   const SortOrder order = SortOrder::Of(head.properties);
   if (order == SortOrder::Of(draft.properties)) return;
   if (!order.keys.empty() &&
@@ -103,10 +105,11 @@ Result<Outcome> Rollback(Table& table, const std::string& version, const std::st
     format::TreeEdit edit;
     LACUNA_ASSIGN(edit.notes, RecentNotesOnLists(table, head->root.tree));
     if (is_same_table) {
-      auto undone = rules::Contents::NotesOnRollback(head->root, earlier.root, table);
+      rules::Contents contents = rules::Contents::AsItIs(earlier.root, table);
+      const Status undone = contents.NoteRollback(head->root, earlier.root);
       // A rollback may be the way back from a version that has lost pages.
       if (!undone.ok() && undone.error().reason != Reason::kNotHere) return undone.error();
-      if (undone.ok()) edit.notes.merge(*undone);
+      if (undone.ok()) edit.notes.merge(contents.Notes());
       if (!undone.ok())
         workspace.note(
             "a lost page hides which files leave, so a folder's job may publish them again");

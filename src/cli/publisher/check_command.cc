@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "cli/publisher/output.h"
 #include "publish/check/check.h"
+#include "publish/upgrade.h"
 #include "sync/record.h"
 
 namespace lacuna::cli {
@@ -42,28 +43,45 @@ Status RunCheck(PublisherSession& session, const CheckArguments& arguments) {
       return finding.suspicion.reason == publish::kRenamedColumn;
     });
   }
+  LACUNA_ASSIGN(const auto unchecked, publish::ListUnchecked(session.table(), snapshot.root));
   const std::string token = snapshot.version.token.ToString();
   if (arguments.json) {
     Json list = Json::array();
     for (const publish::Finding& finding : findings) list.push_back(FindingJson(finding));
-    LACUNA_TRY(session.Print(
-        JsonText({{"token", token}, {"files", files.size()}, {"findings", std::move(list)}})));
+    LACUNA_TRY(session.Print(JsonText({{"token", token},
+                                       {"files", files.size()},
+                                       {"findings", std::move(list)},
+                                       {"unchecked", unchecked}})));
   } else {
     for (const publish::Finding& finding : findings)
       LACUNA_TRY(session.Print(FindingText(finding)));
   }
+  for (const std::string& gap : unchecked) session.Tell("could not tell " + gap);
   const std::string checked = std::format("{} of {}", Count(files.size(), "file"), token);
   if (!findings.empty()) {
     return Fail(Code::kInvalid, Reason::kCheckFailed, "found {} in {}",
                 Count(findings.size(), "problem"), checked);
   }
-  session.Tell("found nothing wrong in " + checked);
+  session.Tell("found nothing wrong in " + checked +
+               (unchecked.empty() ? "" : ", as far as it can tell"));
   return {};
+}
+
+void AddUpgrade(CLI::App& app) {
+  auto arguments = std::make_shared<TableArguments>();
+  AddTableCommand(app, "upgrade", "Close a table to release 0.5.0 and earlier, and print the token",
+                  "lacuna upgrade ticks", *arguments,
+                  [arguments](PublisherSession& session) -> Status {
+                    LACUNA_ASSIGN(const publish::Outcome outcome,
+                                  publish::Upgrade(session.table(), session.workspace()));
+                    return PrintOutcome(session, outcome, arguments->json);
+                  });
 }
 
 }  // namespace
 
 void AddCheckCommand(CLI::App& app) {
+  AddUpgrade(app);
   auto arguments = std::make_shared<CheckArguments>();
   CLI::App& command = AddTableCommand(
       app, "check", "Find published files that may hold misread or doubled values",

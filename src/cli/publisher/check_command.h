@@ -1,4 +1,4 @@
-// `check`.
+// `check` and `upgrade`, which deal with what earlier releases stored.
 #pragma once
 
 #include <CLI/CLI.hpp>

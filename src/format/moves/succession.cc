@@ -127,8 +127,10 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
         std::ranges::lower_bound(corrections, rows.first, {}, &Correction::old_index),
         std::ranges::lower_bound(corrections, rows.end(), {}, &Correction::old_index));
     if (move == nullptr) {
-      for (const auto& [old_index, new_index, old_file] : own)
-        after.Add({new_index, 1}, renumbering.Anchor(old_index + 1, old_file), old_file);
+      for (const Correction& one : own) {
+        after.Add({one.new_index, 1}, renumbering.Anchor(one.old_index + 1, one.old_file),
+                  one.old_file);
+      }
       reached = renumbering.Anchor(rows.end(), "");
       continue;
     }
@@ -145,7 +147,8 @@ Moves::Builder MovesAfter(const Moves& before, uint64_t rows_before,
     uint64_t next = rows.first;
     for (const Correction& correction : own) {
       keep(next, correction.old_index);
-      after.Add({correction.new_index, 1}, anchor, home);
+      after.Add({correction.new_index, correction.rows}, anchor,
+                correction.home.empty() ? home : correction.home);
       next = correction.old_index;
     }
     keep(next, rows.end());

@@ -30,11 +30,14 @@ struct Succession {
   std::vector<Heir> heirs;
 };
 
-// A row that leaves, and the new one that takes its place.
+// A row that leaves, and the new one that takes its place. Or else a moved row, which may stay, and
+// a whole file that goes before it.
 struct Correction {
   uint64_t old_index = 0;
   uint64_t new_index = 0;
   std::string_view old_file;  // as it was published
+  uint64_t rows = 1;
+  std::string_view home;  // for such a file, if it is not to share that of the moved row
 };
 
 // Every row that stays keeps its order among the others, unless its file is cut into pieces that

@@ -45,6 +45,14 @@ class Arranger {
     for (const StagedFile* file : arrivals.files) {
       if (!file->before.empty()) followers.insert(file->before);
     }
+    for (const std::string& name : std::set(followers)) {
+      LACUNA_ASSIGN(const std::optional<uint64_t> row, FindMovedStart(name));
+      if (!row) continue;
+      followers.erase(name);
+      for (const StagedFile* file : arrivals.files) {
+        if (file->before == name) made_.moved[file->entry.name] = *row;
+      }
+    }
     LACUNA_ASSIGN(const std::vector<Holder> holders, FindHolders(!entries.empty(), followers));
     LACUNA_ASSIGN(const auto leavers, change_.replaces_rows
                                           ? FindLeaversByValues(arrivals, entries, holders)
@@ -55,7 +63,8 @@ class Arranger {
       if (const auto leaver = leavers.find(entry.name); leaver != leavers.end()) {
         made_.leavers.insert(*leaver);
         arrivals_[leaver->second].push_back(std::move(entry));
-      } else if (next.empty() || change_.growing.contains(entry.name)) {
+      } else if (next.empty() || change_.growing.contains(entry.name) ||
+                 made_.moved.contains(entry.name)) {
         edit_.append.push_back(std::move(entry));
       } else {
         (followers.contains(next) ? before : arrivals_)[next].push_back(std::move(entry));
@@ -109,18 +118,32 @@ class Arranger {
     return std::ranges::any_of(rows.runs(), [&](auto run) { return !moves->Taking(run).empty(); });
   }
 
-  // Whether no row that stays stands between the first row that `leaving` lose and the file
-  // `emptied`. A late trade's file may be the only one that is emptied, and lie far behind its day.
-  Result<bool> StartsSpan(const std::string& emptied, std::span<const std::string> leaving) {
-    LACUNA_ASSIGN(const format::Marks own, RowsOf(emptied));
-    LACUNA_ASSIGN(const format::NamedFile holder, Find(emptied));
+  // If corrections have all the rows of the file of that name, or it has itself taken the place of
+  // corrections: the index of the first row that stands there.
+  Result<std::optional<uint64_t>> FindMovedStart(const std::string& name) {
+    if (!head_.tree.moves || change_.upserts()) return std::nullopt;
+    LACUNA_ASSIGN(const format::Moves* moves, Moves());
+    const auto is_its = [&](const auto& move) { return moves->homes()[move.home] == name; };
+    const auto first = std::ranges::find_if(moves->all(), is_its);
+    if (first == moves->all().end()) return std::nullopt;
+    LACUNA_ASSIGN(const format::NamedFile named, Find(name));
+    if (named.entry.name.empty()) return std::optional(first->rows.first);
+    LACUNA_ASSIGN(const format::Marks rows, RowsOf(name));
+    const auto taking = moves->Taking({rows.empty() ? 0 : rows.runs().front().first, 1});
+    if (rows.empty() || taking.empty() || !is_its(moves->all()[taking.front()]))
+      return std::nullopt;
+    return std::optional(first->rows.first);
+  }
+
+  struct Lost {
+    format::Marks numbers;
+    std::optional<uint64_t> first_if_moved;  // its index
+  };
+
+  // The rows that a deletion takes from those files.
+  Result<Lost> FindLost(std::span<const std::string> leaving) {
     std::vector<std::string> stored(leaving.begin(), leaving.end());
     std::erase_if(stored, [&](const std::string& name) { return !removed_.chosen.contains(name); });
-    // Rows that were sorted together have no places of their own.
-    if (holder.absorbed) {
-      LACUNA_ASSIGN(const auto footers, table_.Footers({&holder.entry, 1}));
-      if (IsMixed(*footers.front())) std::erase(stored, holder.entry.name);
-    }
     LACUNA_ASSIGN(const auto files, LocateFiles(head_.tree, table_, stored));
     LACUNA_ASSIGN(const format::Moves* moves, Moves());
     std::vector<format::Marks::Run> indexes;
@@ -133,19 +156,39 @@ class Arranger {
     }
     const format::Marks lost = format::Marks::OfRuns(std::move(indexes));
     std::vector<format::Marks::Run> numbers;
+    std::optional<uint64_t> first;
     for (const auto& [rows, number, move] : moves->StretchesAt({0, head_.tree.summary.rows})) {
-      const format::Marks some = lost.Slice(rows).Shifted(number);
-      std::ranges::copy(some.runs(), std::back_inserter(numbers));
+      const format::Marks some = lost.Slice(rows);
+      if (numbers.empty() && !some.empty() && move != nullptr)
+        first = rows.first + some.runs().front().first;
+      const format::Marks shifted = some.Shifted(number);
+      std::ranges::copy(shifted.runs(), std::back_inserter(numbers));
     }
-    const format::Marks deleted = format::Marks::OfRuns(std::move(numbers));
-    return own.empty() || deleted.empty() ||
-           deleted.runs().front().end() >= moves->NumberOf(own.runs().front().first);
+    return Lost{format::Marks::OfRuns(std::move(numbers)), first};
   }
 
-  // For one scope of --replace-where. It is empty if no row leaves.
-  Result<std::optional<std::string>> FindFirstEmptied(std::span<const std::string> leaving) {
+  // Whether no row that stays stands between the first row that `leaving` lose and the file
+  // `emptied`. A late trade's file may be the only one that is emptied, and lie far behind its day.
+  Result<bool> StartsSpan(const std::string& emptied, std::vector<std::string> leaving) {
+    LACUNA_ASSIGN(const format::Marks own, RowsOf(emptied));
+    LACUNA_ASSIGN(const format::NamedFile holder, Find(emptied));
+    // Rows that were sorted together have no places of their own.
+    if (holder.absorbed) {
+      LACUNA_ASSIGN(const auto footers, table_.Footers({&holder.entry, 1}));
+      if (IsMixed(*footers.front())) std::erase(leaving, holder.entry.name);
+    }
+    LACUNA_ASSIGN(const Lost lost, FindLost(leaving));
+    LACUNA_ASSIGN(const format::Moves* moves, Moves());
+    return own.empty() || lost.numbers.empty() ||
+           lost.numbers.runs().front().end() >= moves->NumberOf(own.runs().front().first);
+  }
+
+  // For the new files of one scope of --replace-where, which go last if no row leaves. `is_alone`
+  // says that no file of `leaving` has rows of another scope.
+  Status PlaceByValues(std::span<const std::string> names, const std::vector<std::string>& leaving,
+                       bool is_alone, std::map<std::string, std::string>& leavers) {
     // A rehearsal does not find out which parts of a merged file are emptied.
-    if (leaving.empty() || !change_.remover->is_writing()) return std::nullopt;
+    if (leaving.empty() || !change_.remover->is_writing()) return {};
     std::string first_cut;
     for (const std::string& name : leaving) {
       LACUNA_ASSIGN(const bool is_correction, StandsElsewhere(name));
@@ -156,12 +199,18 @@ class Arranger {
         continue;
       }
       LACUNA_ASSIGN(const bool starts_span, StartsSpan(name, leaving));
-      if (starts_span) return std::optional(name);
-      break;
+      if (!starts_span) break;
+      for (const std::string& each : names) leavers.emplace(each, name);
+      return {};
+    }
+    LACUNA_ASSIGN(const Lost lost, FindLost(leaving));
+    if (lost.first_if_moved && is_alone) {
+      for (const std::string& each : names) made_.moved.emplace(each, *lost.first_if_moved);
+      return {};
     }
     return Fail(Code::kConflict, Reason::kPlaceInDoubt,
-                "nothing was committed: the first rows to replace are only a part of a file, or "
-                "corrections, so no file's place becomes free there, and the rows will move. "
+                "nothing was committed: the first rows to replace are only a part of a file, "
+                "so no file's place becomes free there, and the rows will move. "
                 "--upsert-by keeps each row's place. To put the new files last: "
                 "`{}`. To put them before another file: `{}` [place_in_doubt]",
                 change_.typed.With("--append").Text(),
@@ -193,15 +242,14 @@ class Arranger {
           names.push_back(file.name);
       }
       std::vector<std::string> leaving;
+      bool is_alone = true;
       for (const Holder& holder : holders.first(names.empty() ? 0 : holders.size())) {
         LACUNA_ASSIGN(const format::NamedFile old, Find(holder.record.name));
-        if (is_inside(old.entry))
-          std::ranges::move(ListLeaving({&holder, 1}), std::back_inserter(leaving));
+        if (!is_inside(old.entry)) continue;
+        std::ranges::move(ListLeaving({&holder, 1}), std::back_inserter(leaving));
+        is_alone = is_alone && (folder.empty() || !old.entry.partition.empty());
       }
-      LACUNA_ASSIGN(const std::optional<std::string> emptied, FindFirstEmptied(leaving));
-      for (const std::string& name : names) {
-        if (emptied) leavers.emplace(name, *emptied);
-      }
+      LACUNA_TRY(PlaceByValues(names, leaving, is_alone, leavers));
     }
     return leavers;
   }

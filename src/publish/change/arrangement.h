@@ -20,11 +20,13 @@ struct Arranged {
   Pieces pieces;
   std::map<std::string, std::string>
       leavers;  // by the name of a new file that has the place of one
+  // By the name of a new file that is stored last: the index of the moved row that it goes before.
+  std::map<std::string, uint64_t> moved;
 };
 
 // No place is inferred. Files go last, or where --before says, except that a replacement stands as
-// one block where the first file that it empties stood. Fails with kConflict (place_in_doubt) if it
-// only cuts files.
+// one block where the first file that it empties stood, or else where the correction stood that is
+// its first row. Fails with kConflict (place_in_doubt) if it starts inside a file that stays.
 //
 // Adds the removals and `entries` to `edit`, which has the updates and the published ids. `head` is
 // the version that is edited, and `draft` has the next one's number and columns.

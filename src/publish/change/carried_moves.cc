@@ -46,7 +46,8 @@ class WithDraftedPages final : public format::PageSource {
   std::map<Digest, format::PagePtr> drafted_;
 };
 
-// Only an upsert makes moves. Every other change carries them by position, and compares no key.
+// An upsert makes moves, and so does a file that goes where a corrected row stands. Every other
+// change carries them by position, and compares no key.
 class Carrier {
  public:
   Carrier(Table& table, const Change& change, const Rearranged& done, const Workspace& workspace,
@@ -68,6 +69,7 @@ class Carrier {
   Status Note(const LocatedFile& old, const Chosen& chosen, Replaced& replaced);
   void Place(const std::string& file, std::span<const std::optional<format::Correction>> replaced);
   Status PlaceUpserted();
+  Status PlaceWholeFiles();
 
   Table& table_;
   const Change& change_;
@@ -90,6 +92,7 @@ Status Carrier::Run() {
   LACUNA_ASSIGN(moves_, format::LoadMoves(done_.before, table_));
   LACUNA_TRY(ListSuccessions());
   if (change_.upserts()) LACUNA_TRY(PlaceUpserted());
+  LACUNA_TRY(PlaceWholeFiles());
   std::ranges::stable_sort(corrections_, {}, &format::Correction::old_index);
   auto after = format::MovesAfter(moves_, done_.before.summary.rows, successions_, corrections_);
   // A feed that keeps correcting its last bar would otherwise leave a move for every bar.
@@ -98,8 +101,8 @@ Status Carrier::Run() {
   return format::StoreMoves(std::move(after), draft_.root.tree, draft_.pages);
 }
 
-// 0.5.0 could move a whole file, and make it the home of its own rows. Where such a file is stored
-// says nothing of where they stand.
+// A file that was moved whole may be the home of its own rows. Where such a file is stored says
+// nothing of where they stand.
 Status Carrier::FindOwnHomes(const LocatedFile& old) {
   const Marks::Run all{old.rows_before, old.entry.live_rows()};
   if (heirs_.at(old.entry.name).size() < 2) return {};
@@ -250,11 +253,28 @@ Status Carrier::PlaceUpserted() {
   return {};
 }
 
+// Such a file is its own home, so that --before finds it, unless it stands inside one that stays.
+Status Carrier::PlaceWholeFiles() {
+  for (const FileEntry& file : done_.edit.append) {
+    const auto row = done_.arranged.moved.find(file.name);
+    if (row == done_.arranged.moved.end() || file.live_rows() == 0) continue;
+    const std::string& home =
+        moves_.homes()[moves_.all()[moves_.Taking({row->second, 1}).front()].home];
+    LACUNA_ASSIGN(const auto found, format::FindFiles(draft_.root.tree, drafted_, {&home, 1}));
+    const bool is_inside = found.front() && !done_.arrivals.by_name.contains(home) &&
+                           done_.arrivals.by_name.at(file.name)->before.empty();
+    corrections_.push_back({row->second, first_index_.at(file.name), "", file.live_rows(),
+                            is_inside ? home : file.name});
+  }
+  return {};
+}
+
 }  // namespace
 
 Status CarryMoves(Table& table, const Change& change, const Rearranged& done,
                   const Workspace& workspace, Draft& draft) {
-  const bool only_appends = done.edit.replace.empty() && done.removed.thinned.empty();
+  const bool only_appends =
+      done.edit.replace.empty() && done.removed.thinned.empty() && done.arranged.moved.empty();
   // A rehearsal makes no files, so its tree has other rows than the commit's will.
   const bool rehearses = change.remover != nullptr && !change.remover->is_writing();
   if (only_appends || rehearses || (!done.before.moves && !change.upserts())) return {};

@@ -18,14 +18,18 @@
 #include "publish/change/by_values.h"
 #include "publish/change/carried_moves.h"
 #include "publish/change/column_changes.h"
+#include "publish/change/exports.h"
 #include "publish/change/growing.h"
 #include "publish/change/marking.h"
+#include "publish/change/overtaken.h"
 #include "publish/change/removals.h"
 #include "publish/change/row_chooser.h"
 #include "publish/change/scopes.h"
 #include "publish/change/sift.h"
+#include "publish/change/strays.h"
 #include "publish/columns/passed_names.h"
 #include "publish/input/second_reading.h"
+#include "publish/upgrade.h"
 #include "rules/record/contents.h"
 
 namespace lacuna::publish {
@@ -170,26 +174,6 @@ Result<format::TreeEdit> BeginEdit(Table& table, const format::Root& head, const
   return edit;
 }
 
-// The table keeps its record beside an export, so a file that came after the export would be lost
-// to its folder's job for good.
-void CheckExportHasAllRows(const format::Root& head, const Change& change, Problems& problems) {
-  const auto is_unvouched = [](const StagedFile& file) {
-    return file.exported && !file.intent.doubles;
-  };
-  if (!change.replace_all || change.based_on || head.tree.summary.files == 0 ||
-      head.properties.contains(kFromExportProperty) ||
-      std::ranges::none_of(change.files, is_unvouched))
-    return;
-  problems.Check(
-      "--replace-all",
-      Fail(Code::kConflict, Reason::kExportedFile,
-           "the files are an export, so a folder's job will go on leaving out every file "
-           "that the table has had, even one whose rows the export lacks. If it is of "
-           "this table, give its version to --based-on, or use `lacuna rollback` to go "
-           "back. To take it anyway: `{}`",
-           change.typed.With("--allow-duplicates").Text()));
-}
-
 // For a table that goes by names. A window's new rows never match what it deletes.
 Status CheckBringsNoCorrection(const format::Root& draft, const Change& change,
                                const Arrivals& arrivals, Problems& problems) {
@@ -208,14 +192,6 @@ Status CheckBringsNoCorrection(const format::Root& draft, const Change& change,
                       "own. To have the table go by values for good: `{}`",
                       change.typed.With("--by-values").Text()));
   return {};
-}
-
-// `root` has the files that stay.
-void NoteWhetherFromExport(const Change& change, const Arrivals& arrivals, format::Root& root) {
-  if (root.tree.summary.files > 0 || arrivals.files.empty() || change.based_on) return;
-  root.properties.erase(kFromExportProperty);
-  if (std::ranges::any_of(arrivals.files, &StagedFile::exported))
-    root.properties[kFromExportProperty] = "true";
 }
 
 // What a change takes out of the head.
@@ -273,10 +249,14 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   for (const auto& [file, error] : arrivals.refused) problems.Check(file->source.native(), error);
   if (!applied && problems.empty()) {
     CheckScopesAreFilled(root, change, problems);
-    CheckExportHasAllRows(before, change, problems);
+    CheckExports(before, change, arrivals, problems);
     if (mode != kByValues && (removed.rows > 0 || !removals.empty()))
       LACUNA_TRY(CheckBringsNoCorrection(root, change, arrivals, problems));
     LACUNA_TRY(TrackGrowingFiles(table, change, removals, arrivals, root, problems));
+    CheckUnrecordedRollback(change, arrivals, root, problems);
+    LACUNA_TRY(TrackReplacements(table, root, change, arrivals, workspace, problems));
+    if (mode != kByValues && problems.empty())
+      LACUNA_TRY(TrackStrays(table, before, change, removed, arrivals, problems));
   }
   const bool same_files = arrivals.files.empty() && removals.empty() && removed.rows == 0 &&
                           removed.thinned.empty() && !change.replace_all;
@@ -315,7 +295,9 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   for (const auto& [name, file] : removed.thinned) edit.notes.insert(rules::NoteOnCut(name));
   const std::vector<std::string> names = NamesOf(removals);
   const std::set<std::string_view> leaving(names.begin(), names.end());
-  for (const std::string& name : removed.corrected) edit.notes.insert(rules::NoteOnCut(name));
+  for (const std::string& name : removed.corrected) {
+    if (change.is_narrowed) edit.notes.insert(rules::NoteOnCut(name));
+  }
   for (const auto& [name, file] : arrivals.by_name) {
     // A rollback must know that such a file had the place of others.
     const bool is_new_in_scope =
@@ -337,7 +319,8 @@ Result<std::optional<Draft>> Complete(Table& table, const std::optional<Snapshot
   draft.pages = std::move(edited.pages);
   LACUNA_TRY(CarryMoves(table, change, {before.tree, removed, arrivals, arranged, edit}, workspace,
                         draft));
-  if (head && !change.replace_all && edit.replace.empty() && edit.update.empty())
+  if (head && !change.replace_all && edit.replace.empty() && edit.update.empty() &&
+      arranged.moved.empty())
     format::MarkOnlyAppended(root, before);
   return draft;
 }

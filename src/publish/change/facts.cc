@@ -31,6 +31,13 @@ rules::Place PlaceAsStored(const StagedFile& file, const format::Root& root) {
   return rules::Place::Of(values);
 }
 
+// A hash of the file's inode and time of modification, which a rename keeps and a copy does not. It
+// only ever spares the user a question about known bytes. An object in S3 has none, and gives 0.
+uint64_t IdentityOf(const StagedFile& file) {
+  if (!file.source.is_absolute() || file.source.native().find("://") != std::string::npos) return 0;
+  return FastHash(std::format("{} {}", file.stamp.inode, file.stamp.modified_nanos));
+}
+
 rules::Ruling RulingOf(const std::string& word) {
   if (word.empty()) return rules::Ruling::kNone;
   return word == kTakeThem ? rules::Ruling::kTake : rules::Ruling::kSkip;
@@ -194,8 +201,9 @@ class Gatherer {
     } else {
       file.bytes = Bytes::kCopy;
       for (const std::string& name : names) {
-        LACUNA_ASSIGN(const uint64_t identity, contents_.IdentityOf({name, id}));
-        if (identity != 0 && identity == IdentityOf(given)) file.bytes = Bytes::kRenamed;
+        LACUNA_ASSIGN(const rules::Coming coming, contents_.ComingOf({name, id}));
+        if (coming.identity != 0 && coming.identity == IdentityOf(given))
+          file.bytes = Bytes::kRenamed;
       }
     }
     return {};
@@ -244,8 +252,7 @@ class Gatherer {
     LACUNA_ASSIGN(more.fold, contents_.FoldOf(name));
     if (more.fold && terms_.Cover(*more.fold) && file.intent.appends) more.fold.reset();
     // By values, a correction may have taken the last rows of the file that had this name.
-    if (const auto mode = root_.properties.find(kGoesByProperty);
-        mode != root_.properties.end() && mode->second == kByValues) {
+    if (HasByValuesProperty(root_)) {
       const std::string key = rules::NoteOnCut(name).first;
       LACUNA_ASSIGN(const auto cut, format::FindNotes(root_.tree, table_, {&key, 1}));
       if (more.fold || !cut.front().empty()) more.fold = rules::Fold();
@@ -296,9 +303,8 @@ std::string SecondName(const StagedFile& file, std::string_view more) {
                                            name.extension().native()));
 }
 
-uint64_t IdentityOf(const StagedFile& file) {
-  if (!file.source.is_absolute() || file.source.native().find("://") != std::string::npos) return 0;
-  return FastHash(std::format("{} {}", file.stamp.inode, file.stamp.modified_nanos));
+rules::Coming ComingOf(const StagedFile& file, uint64_t version) {
+  return {version, IdentityOf(file), rules::BaseOf(file.entry.name, file.source)};
 }
 
 bool IsNameOf(const StagedFile& file, const std::string& name) {

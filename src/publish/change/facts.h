@@ -41,9 +41,8 @@ Result<Facts> GatherFacts(Table& table, const format::Root& root, const Change& 
 // digits of its id, and then `more`, after its stem.
 std::string SecondName(const StagedFile& file, std::string_view more = {});
 
-// A hash of the file's inode and time of modification, which a rename keeps and a copy does not. It
-// only ever spares the user a question about known bytes. An object in S3 has none, and gives 0.
-uint64_t IdentityOf(const StagedFile& file);
+// What the table is to record if that version takes the file.
+rules::Coming ComingOf(const StagedFile& file, uint64_t version);
 
 // Whether the table may have given the file that name.
 bool IsNameOf(const StagedFile& file, const std::string& name);

@@ -35,18 +35,12 @@ void Store(const Sources& sources, format::Root& root) {
   if (sources.empty()) root.properties.erase(kGrowingProperty);
 }
 
-// The folder at which the name starts.
-Path BaseOf(const std::string& name, Path source) {
-  for ([[maybe_unused]] const Path& part : Path(name)) source = source.parent_path();
-  return source;
-}
-
 // Another job may share the folder, and have a growing file of its own. That is still on disk.
 void CheckNotClosed(const Change& change, const std::string& name, const Path& source,
                     const Arrivals& arrivals, Problems& problems) {
   const auto is_beside = [&](const StagedFile* file) {
     return !file->intent.doubles && !arrivals.terms.contains(file->entry.name) &&
-           BaseOf(file->entry.name, file->source) == BaseOf(name, source);
+           rules::BaseOf(file->entry.name, file->source) == rules::BaseOf(name, source);
   };
   const auto other = std::ranges::find_if(arrivals.files, is_beside);
   std::error_code ignored;
@@ -59,21 +53,30 @@ void CheckNotClosed(const Change& change, const std::string& name, const Path& s
                       change.typed.With("--allow-duplicates").Text()));
 }
 
-// For a job that knows of no growing file, wherever its folder is. A closed file has every row that
-// it had while it grew, so its size or its bounds can clear it.
+// For a job that does not name this growing file, which may have been closed into any folder, whole
+// or in pieces. Those have every row that it had, so their size or their bounds can clear them.
 Status CheckNoneIsClosedForm(Table& table, const format::Root& draft, const Change& change,
                              const std::string& name, const Arrivals& arrivals,
                              Problems& problems) {
   LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&name, 1}));
   if (!found.front() || found.front()->entry.live_rows() == 0) return {};
-  const Extent grown = ExtentOf(found.front()->entry, draft);
-  const uint64_t least = found.front()->absorbed ? 1 : found.front()->entry.live_rows();
+  const rules::Published growing{name, found.front()->id};
+  LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, draft, {&growing, 1}));
+  const Extent& grown = extents.front();
+  const uint64_t least = grown.is_shared ? 1 : grown.rows;
+  const auto is_of_own_feed = [&](const StagedFile& file) {
+    return std::ranges::any_of(change.growing, [&](const Path& own) {
+      return own == file.entry.name || (own.parent_path() == Path(file.entry.name).parent_path() &&
+                                        own.parent_path() != Path(name).parent_path());
+    });
+  };
+  uint64_t rows = 0;
   for (const StagedFile* file : arrivals.files) {
-    if (file->intent.doubles || arrivals.terms.contains(file->entry.name) ||
-        Path(file->entry.name).parent_path() != Path(name).parent_path() ||
-        file->entry.live_rows() < least ||
+    if (file->intent.doubles || file->intent.rewrites || is_of_own_feed(*file) ||
         !std::ranges::equal(ExtentOf(*file, draft).columns, grown.columns, MayShareValue))
       continue;
+    rows += file->entry.live_rows();
+    if (rows < least) continue;
     problems.Check(file->source.native(),
                    Fail(Code::kConflict, Reason::kRowsInDoubt,
                         "it may have the rows of the table's growing file '{}'. If so, wait until "
@@ -129,14 +132,14 @@ Status TrackGrowingFiles(Table& table, const Change& change, std::span<const Rem
       LACUNA_TRY(contents.Load({&closed.id, 1}));
       contents.Recall(closed, rules::Place::Of(given->entry.partition, given->source));
       contents.NoteSource(closed, given->source);
-      contents.NoteComing(closed, draft.number, IdentityOf(*given));
+      contents.NoteComing(closed, ComingOf(*given, draft.number));
       sources.erase(name);
     } else if (!change.overrules_folds) {
       CheckNotClosed(change, name, source, arrivals, problems);
     } else if (std::error_code ignored; !std::filesystem::exists(source, ignored)) {
       sources.erase(name);
     }
-    if (problems.empty() && change.growing.empty())
+    if (problems.empty() && !change.is_fed && change.operation != kSyncOperation)
       LACUNA_TRY(CheckNoneIsClosedForm(table, draft, change, name, arrivals, problems));
   }
   arrivals.index_notes.merge(contents.Notes());

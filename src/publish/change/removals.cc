@@ -6,6 +6,7 @@
 #include "publish/change/by_values.h"
 #include "publish/change/marking.h"
 #include "publish/change/row_chooser.h"
+#include "publish/change/scopes.h"
 #include "publish/change/upsert.h"
 #include "publish/merge/deletion.h"
 
@@ -129,7 +130,7 @@ Result<Removed> DeleteRows(Table& table, const format::Root& root, const Change&
                   .emptied_parts = std::move(deletion.emptied_parts),
                   .forgotten = std::move(untouched_parts),
                   .rows = deletion.rows};
-  if (change.is_narrowed) {
+  if (change.is_narrowed || !HasByValuesProperty(root)) {
     LACUNA_ASSIGN(removed.corrected, FindCorrected(table, root.tree, deletion, workspace));
   }
   removed.chosen = std::move(deletion.matching_files);

@@ -31,7 +31,7 @@ struct Removed {
   std::vector<std::string> forgotten;  // parts that had no rows, of files that lose none
   uint64_t rows = 0;
   std::map<std::string, Chosen> chosen;  // by name, with just the rows that each file loses
-  std::set<std::string> corrected;       // as FindCorrected gives them, if files replace those rows
+  std::set<std::string> corrected;       // from FindCorrected, unless a plain deletion by values
 };
 
 std::vector<std::string> NamesOf(std::span<const Removal> removals);

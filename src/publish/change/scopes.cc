@@ -125,11 +125,7 @@ Status CheckScopeByNames(const format::Root& draft, const Change& change, const 
     LACUNA_ASSIGN(names, contents.FormerNames(term));
   }
   // ExpandRemovals has found that no file outside such a folder can have its values.
-  const std::vector<format::PartitionValue> values = ValuesOf(term);
-  const bool has_own_values =
-      !values.empty() && std::ranges::all_of(values, [&](const auto& value) {
-        return format::FindColumn(draft.columns, value.column) != nullptr;
-      });
+  const bool has_own_values = HasOwnValues(draft, term);
   // An export may have changed the name, so a scope with no file may still have rows.
   const auto is_inside = [&](const Removal& each) { return terms.Of(each.name) == terms.Of(term); };
 
@@ -177,8 +173,19 @@ bool Terms::Cover(const rules::Fold& fold) const {
   return !fold.holder.empty() && Of(fold.holder.ends_with('/') ? fold.holder + '*' : fold.holder);
 }
 
+bool HasByValuesProperty(const format::Root& root) {
+  return PropertyOf(root.properties) == kByValues;
+}
+
+bool HasOwnValues(const format::Root& root, const std::string& scope) {
+  const std::vector<format::PartitionValue> values = ValuesOf(scope);
+  return !values.empty() && std::ranges::all_of(values, [&](const auto& value) {
+    return format::FindColumn(root.columns, value.column) != nullptr;
+  });
+}
+
 Result<bool> GoesByValues(Table& table, const format::Root& root) {
-  if (PropertyOf(root.properties) == kByValues) return true;
+  if (HasByValuesProperty(root)) return true;
   return rules::HasEarlierUpserts(root.tree, table);
 }
 

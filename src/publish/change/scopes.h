@@ -49,6 +49,8 @@ class Terms {
   std::vector<size_t> folders_;  // the innermost first
 };
 
+bool HasByValuesProperty(const format::Root& root);
+// So does a table in which an earlier release made an upsert.
 Result<bool> GoesByValues(Table& table, const format::Root& root);
 
 // The value of kGoesByProperty for the version that the change makes after `head`, which is an
@@ -70,6 +72,9 @@ Result<std::set<std::string>> FindChangedByValues(Table& table, const format::Tr
 
 // Adds one for each scope of --replace in which no file of the change lies.
 void CheckScopesAreFilled(const format::Root& draft, const Change& change, Problems& problems);
+
+// Whether the scope is made only of `column=value` folders, of columns that the table has.
+bool HasOwnValues(const format::Root& root, const std::string& scope);
 
 // The rows of those folders as SQL. Empty unless each is made only of `column=value` folders.
 std::string ConditionOfFolders(std::span<const std::string> folders);

@@ -5,7 +5,11 @@
 #include <set>
 
 #include "base/parallel.h"
+#include "base/text.h"
 #include "format/columns/partition.h"
+#include "format/new_table.h"
+#include "format/operations.h"
+#include "format/rules_since.h"
 #include "format/tree/added_files.h"
 #include "mend/mend.h"
 #include "publish/change/advice.h"
@@ -234,6 +238,34 @@ Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
   LACUNA_TRY(CheckFiles(table, snapshot.root, files, workspace, findings));
   LACUNA_TRY(WarnOfDeletions(table, snapshot.root, findings));
   return findings;
+}
+
+Result<std::vector<std::string>> ListUnchecked(Table& table, const format::Root& root) {
+  std::vector<std::string> unchecked;
+  const uint64_t first = format::FirstVersionNumber(root);
+  const uint64_t last = format::RulesSince(root).value_or(root.number + 1) - 1;
+  if (last < std::max<uint64_t>(first, 1)) return unchecked;
+  unchecked = {
+      std::format(
+          "whether rows of versions up to {}, which an earlier release wrote, came twice in "
+          "files with different bytes. Only you know the key: `SELECT KEY, list(_file) "
+          "FROM {} GROUP BY KEY HAVING count(*) > 1`",
+          last, table.name()),
+      std::format("whether their files are in the order that was meant: `FROM {} QUALIFY TIME < "
+                  "lag(TIME) OVER ()` lists rows that follow later ones",
+                  table.name()),
+      "whether rows or values were lost before they were stored, or misread in files that have "
+      "since been merged, sorted or exported. Publish the originals to a new table, and compare"};
+  LACUNA_ASSIGN(const auto log, table.tier().History(table.name(), {last, last}));
+  const auto expired = std::ranges::count_if(log, [&](const net::Version& version) {
+    return version.expired && version.token.number >= first &&
+           format::HasAny(format::EffectsOf(version.operation), format::kTakesRowsOut);
+  });
+  if (expired > 0) {
+    unchecked.push_back(std::format("what the corrections of {} did, since those have expired",
+                                    Count(static_cast<uint64_t>(expired), "version")));
+  }
+  return unchecked;
 }
 
 }  // namespace lacuna::publish

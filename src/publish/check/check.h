@@ -34,4 +34,8 @@ Result<std::vector<Finding>> Check(Table& table, const Snapshot& snapshot,
                                    std::span<const format::FileEntry> files,
                                    const Workspace& workspace);
 
+// What Check() can't tell of that version, each as a clause that follows "could not tell". It is
+// empty unless an earlier release has published to the table.
+Result<std::vector<std::string>> ListUnchecked(Table& table, const format::Root& root);
+
 }  // namespace lacuna::publish

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "publish/change/advice.h"
-#include "publish/merge/merge_files.h"
 
 namespace lacuna::publish {
 namespace {
@@ -11,11 +10,9 @@ namespace {
 Suspicion Suspect(const Table& table, const Drift& drift,
                   std::span<const format::FileEntry> files) {
   const auto has_folder = [](const std::string& name) { return name.find('/') != name.npos; };
-  const bool merged = std::ranges::any_of(files, IsMergedName, &format::FileEntry::name);
   const bool in_folders = std::ranges::any_of(files, has_folder, &format::FileEntry::name);
   const std::string again =
-      std::format("ORIGINAL{} --remove NAME{}", in_folders ? " --base DIR" : "",
-                  merged ? " --split-compacted" : "");
+      std::format("ORIGINAL{} --remove NAME", in_folders ? " --base DIR" : "");
   const std::string& column = drift.added.front();
   const bool pair = drift.absent.size() == 1 && drift.added.size() == 1;
   const std::string rename = pair ? Quoted(drift.absent.front() + "=" + column) : "OLD=NEW";

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "format/live.h"
+#include "format/rules_since.h"
 #include "publish/change/growing.h"
 #include "publish/command/new_zones.h"
 
@@ -216,6 +217,8 @@ Digest SettingsOf(const format::Root& root) {
 std::string AsAppend(const Change& change, const format::Root& head) {
   // Only the publisher's disk tells whether a growing file is still there.
   if (head.properties.contains(kGrowingProperty)) return "";
+  // An origin upgrades no table, since its publisher may be of an earlier release.
+  if (!format::RulesSince(head)) return "";
   if (!OnlyAddsFiles(change) || BringsZone(head, change.files)) return "";
   return IfItRides("", change, head);
 }

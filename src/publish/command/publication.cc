@@ -7,6 +7,7 @@
 
 #include "format/columns/partition.h"
 #include "format/request.h"
+#include "format/rules_since.h"
 #include "format/tree/tree.h"
 #include "publish/change/already_done.h"
 #include "publish/change/basis.h"
@@ -17,6 +18,7 @@
 #include "publish/input/local_state.h"
 #include "publish/input/reencoding.h"
 #include "publish/input/table_formats.h"
+#include "publish/upgrade.h"
 #include "rules/record/earlier_notes.h"
 
 namespace lacuna::publish {
@@ -39,6 +41,34 @@ Workspace WithoutRepeatedNotes(Workspace workspace) {
 bool Deletes(const PublishRequest& request) {
   return !request.delete_where.empty() || !request.replace_where.empty() ||
          !request.keys.list.empty() || !request.keys.upsert_by.empty();
+}
+
+// A file's own column overrules its folder. So where --keep-name has put it into a `column=value`
+// folder, that column must have no other value.
+Status CheckSuitsKeptName(const StagedFile& file) {
+  LACUNA_ASSIGN(const auto values, format::PartitionOf(file.entry.name));
+  const auto& columns = file.schema->columns;
+  for (const format::PartitionValue& value : values) {
+    const auto own =
+        std::ranges::find_if(columns, std::bind_front(format::SameColumnName, value.column),
+                             &format::FileFacts::Column::name);
+    if (own == columns.end() || file.entry.live_rows() == 0) continue;
+    const format::Bounds has = file.entry.bounds.Get(static_cast<uint32_t>(own - columns.begin()));
+    const auto typed = format::ReadPartitionValue(value, own->type);
+    // Stored bounds are rounded outwards, so the folder's must be too.
+    const format::Bounds wanted =
+        format::BoundsSet({{0, typed.ok() ? typed->bounds : format::Bounds::NoRows()}}).Get(0);
+    if (value.text ? !has.may_have_null && has.min == wanted.min && has.max == wanted.max
+                   : !has.may_have_value)
+      continue;
+    return Fail(
+        Code::kInvalid, Reason::kBadPartition,
+        "--keep-name would name it '{}', but its own column '{}' has other values than that "
+        "folder says. Give only that folder's rows, or give `--remove` and `--append` in "
+        "the place of --replace and --keep-name [bad_partition]",
+        file.entry.name, own->name);
+  }
+  return {};
 }
 
 bool TakesRowsOut(const PublishRequest& request) {
@@ -208,6 +238,8 @@ Status Publication::StageInputs(StageOptions options, Problems& problems) {
   for (StagedFile& file : files) {
     const std::string source = file.source;
     file.seen_in = start_.number - 1;
+    if (request_.keep_name && !source.ends_with('/' + file.entry.name))
+      problems.Check(source, CheckSuitsKeptName(file));
     problems.Check(source, Include(std::move(file), own_));
   }
   if (!problems.empty()) return {};
@@ -226,9 +258,13 @@ Result<std::optional<Draft>> Publication::DraftOn(const std::optional<Snapshot>&
 }
 
 Ask Publication::AsAsk() const {
-  const auto drafter = [this](const std::optional<Snapshot>& head) {
+  const auto drafter = [this](const std::optional<Snapshot>& head) -> Result<std::optional<Draft>> {
     Problems problems;
-    return DraftOn(head, problems);
+    LACUNA_ASSIGN(std::optional<Draft> draft, DraftOn(head, problems));
+    if (!draft || !head || request_.amend) return draft;  // A sync upgrades no table.
+    LACUNA_TRY(CheckNeedsNoUpgrade(table_, head->root, change_.typed));
+    format::MarkUpgraded(draft->root);
+    return draft;
   };
   const auto is_folder = [](const std::string& name) { return name.ends_with('/'); };
   Ask ask{.part = {table_, drafter},
@@ -244,7 +280,8 @@ Ask Publication::AsAsk() const {
               change_.replace_all || change_.deletes() || !change_.columns.drop.empty() ||
               (change_.based_on && std::ranges::any_of(asked_removals_, is_folder)),
           .may_read_the_clock =
-              !change_.delete_where.empty() && change_.files.empty() && change_.lists.empty()};
+              !change_.delete_where.empty() && change_.files.empty() && change_.lists.empty(),
+          .replaces_all = change_.replace_all};
   for (const char* key : {kKeepEncodingProperty, kMarksProperty}) {
     if (change_.properties.contains(key)) ask.settings[key] = change_.properties.at(key);
   }

@@ -11,6 +11,7 @@
 #include "format/live.h"
 #include "format/new_table.h"
 #include "format/rollback.h"
+#include "format/rules_since.h"
 #include "net/append.h"
 #include "publish/head/channel.h"
 #include "publish/head/zones.h"
@@ -185,6 +186,7 @@ Draft DraftAfter(const Table& table, const std::optional<Snapshot>& head) {
     root.remarks[format::kNewTableRemark] = "";
     root.properties[format::kFirstVersionProperty] = std::to_string(root.number);
   }
+  if (!head) format::MarkUpgraded(root);
   format::MarkNoRollback(root, head ? &head->root : nullptr);
   return {std::move(root), {}};
 }
@@ -197,10 +199,11 @@ Draft DraftRollback(const Table& table, const std::optional<Snapshot>& head,
   draft.root.next_column_id = std::max(draft.root.next_column_id, earlier.next_column_id);
   draft.root.dropped_columns = earlier.dropped_columns;
   // Going back must not let files out that the user has since asked to keep in, nor versions
-  // expire.
+  // expire, nor earlier releases publish again.
   auto later = head ? head->root.properties : earlier.properties;
   draft.root.properties = earlier.properties;
-  for (const char* const key : {kSpreadProperty, format::kLiveProperty}) {
+  for (const char* const key :
+       {kSpreadProperty, format::kLiveProperty, format::kRulesSinceProperty}) {
     draft.root.properties.erase(key);
     draft.root.properties.insert(later.extract(key));
   }

@@ -34,6 +34,8 @@ class Run {
   // `job` stands for the command whatever files its folders have. Call it before id().
   // This run settles the `interrupted` ones with its own.
   void JoinJob(const Digest& job, std::vector<std::string> interrupted);
+  // It settles that one too.
+  void TakeOver(const std::string& interrupted) { taken_over_.push_back(interrupted); }
 
   const std::string& id() const { return id_; }
   bool is_named() const { return is_named_; }

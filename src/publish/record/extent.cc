@@ -59,6 +59,23 @@ bool MayShareValue(const Bounds& a, const Bounds& b) {
          (a.may_have_value && b.may_have_value && format::MayOverlap(a, b));
 }
 
+bool MayRestate(const format::Root& basis, const Extent& extent,
+                const std::function<Bounds(size_t column)>& other) {
+  bool has_times = false;
+  bool may_share_key = false;
+  for (size_t i = 0; i < basis.columns.size(); ++i) {
+    const Bounds theirs = other(i);
+    if (!theirs.may_have_value || !extent.columns[i].may_have_value) continue;
+    const std::string& type = basis.columns[i].type;
+    const bool is_time = type.starts_with("TIMESTAMP") || type == "DATE";
+    const bool overlaps = format::MayOverlap(extent.columns[i], theirs);
+    if (is_time && overlaps) return true;
+    has_times = has_times || is_time;
+    may_share_key = may_share_key || overlaps;
+  }
+  return !has_times && may_share_key;
+}
+
 Extent ExtentOf(const StagedFile& file, const format::Root& basis) {
   Extent extent{file.entry.live_rows(), std::vector<Bounds>(basis.columns.size())};
   const auto find = [&](const std::string& name) {

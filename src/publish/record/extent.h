@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -20,6 +21,12 @@ struct Extent {
 };
 
 bool MayShareValue(const format::Bounds& a, const format::Bounds& b);
+
+// Whether rows with the bounds that `other` gives for each column of `basis` may be the rows of
+// `extent` again, corrected or not. A correction may differ from its row in any value but its key.
+// It is taken to stay within the extent's times, as it would have to for --replace-where.
+bool MayRestate(const format::Root& basis, const Extent& extent,
+                const std::function<format::Bounds(size_t column)>& other);
 
 Extent ExtentOf(const format::FileEntry& file, const format::Root& basis);
 Extent ExtentOf(const StagedFile& file, const format::Root& basis);

@@ -68,6 +68,16 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
   LACUNA_ASSIGN(const std::optional<rules::Published> same_path, contents_.LastFrom(file.source));
   if (same_path && same_path->name != file.entry.name) names.push_back(same_path->name);
 
+  const size_t by_path = names.size();
+  if (!predates_paths_) {
+    LACUNA_ASSIGN(predates_paths_, rules::PredatesContentNotes(tree_, pages_));
+  }
+  const std::string& path = file.source.native();
+  for (size_t at = path.find('/'); *predates_paths_ && at != path.npos;
+       at = path.find('/', at + 1)) {
+    if (path.substr(at + 1) != file.entry.name) names.push_back(path.substr(at + 1));
+  }
+
   LACUNA_ASSIGN(auto found, format::FindFiles(tree_, pages_, names));
   std::map<std::string, format::NamedFile> files;
   for (size_t i = 0; i < names.size(); ++i) {
@@ -77,6 +87,11 @@ Result<std::map<std::string, format::NamedFile>> Namesakes::Of(const StagedFile&
     bool is_one = i < from_own_base || old == same_path;
     if (!is_one && i < by_folders) {
       LACUNA_ASSIGN(is_one, HaveOnePlace(places_, contents_, file, old, named->entry));
+    }
+    if (!is_one && i >= by_path) {
+      LACUNA_ASSIGN(const uint64_t came_at, contents_.CameAt(old));
+      is_one = came_at == 0 && !places_.Contradicts(rules::Place::Of(file.entry.partition),
+                                                    rules::Place::Of(named->entry.partition));
     }
     if (is_one) files.emplace(names[i], *std::move(named));
   }

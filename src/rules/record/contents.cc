@@ -123,16 +123,21 @@ Result<std::optional<Published>> Contents::LastFrom(const Path& source) {
   return std::optional(std::move(file));
 }
 
-Result<uint64_t> Contents::CameAt(const Published& file) {
+Result<Coming> Contents::ComingOf(const Published& file) {
   LACUNA_ASSIGN(const std::string note, Note(CameKey(file)));
-  return note.empty() ? 0 : ByteReader(note).Varint();
+  Coming coming;
+  ByteReader in(note);
+  if (!in.rest().empty()) coming.version = in.Varint();
+  if (!in.rest().empty()) coming.identity = in.U64();
+  if (in.rest().size() <= 1) return coming;
+  in.U8();
+  for (uint32_t& folder : coming.base.emplace(in.Count(sizeof(uint32_t)))) folder = in.U32();
+  return coming;
 }
 
-Result<uint64_t> Contents::IdentityOf(const Published& file) {
-  LACUNA_ASSIGN(const std::string note, Note(CameKey(file)));
-  ByteReader in(note);
-  in.Varint();
-  return in.rest().empty() ? 0 : in.U64();
+Result<uint64_t> Contents::CameAt(const Published& file) {
+  LACUNA_ASSIGN(const Coming coming, ComingOf(file));
+  return coming.version;
 }
 
 Result<std::optional<Fold>> Contents::OwnFoldOf(const std::string& name) {
@@ -180,11 +185,17 @@ void Contents::NoteSource(const Published& file, const Path& source) {
   notes_[SourceKey(source)] = out.Take();
 }
 
-void Contents::NoteComing(const Published& file, uint64_t version, uint64_t identity) {
+void Contents::NoteComing(const Published& file, const Coming& coming) {
+  const FolderHashes base = coming.base.value_or(FolderHashes());
   ByteWriter came;
-  came.Varint(version);
-  came.U64(identity);
+  came.Varint(coming.version);
+  came.U64(coming.identity);
   came.U8(0);
+  came.Varint(base.size());
+  for (const uint32_t folder : base) {
+    came.U32(folder);
+    notes_[AboveKey(folder)] = "1";
+  }
   notes_[CameKey(file)] = came.Take();
 }
 
@@ -240,6 +251,20 @@ std::map<std::string, std::string> Contents::Notes() const {
     notes[CopiesKey(id)] = out.Take();
   }
   return notes;
+}
+
+FolderHashes HashFolders(const Path& folder) {
+  FolderHashes hashes;
+  for (const Path& part : folder.relative_path()) {
+    if (!part.empty()) hashes.push_back(static_cast<uint32_t>(FastHash(part.native())));
+  }
+  return hashes;
+}
+
+FolderHashes BaseOf(const std::string& name, const Path& source) {
+  const std::string& path = source.native();
+  if (!path.ends_with('/' + name)) return {};
+  return HashFolders(path.substr(0, path.size() - name.size()));
 }
 
 std::string CommonScope(const std::string& a, const std::string& b) {

@@ -43,6 +43,19 @@ struct Fold {
   bool operator==(const Fold&) const = default;
 };
 
+// The parts of a path, outermost first.
+using FolderHashes = std::vector<uint32_t>;
+FolderHashes HashFolders(const Path& folder);
+// The folders above the first part of the name. None if the name is not the end of the path.
+FolderHashes BaseOf(const std::string& name, const Path& source);
+
+// How a file last came into the table.
+struct Coming {
+  uint64_t version = 0;   // 0 if none has noted it
+  uint64_t identity = 0;  // The user's file keeps it when it is renamed. 0 if it has none.
+  std::optional<FolderHashes> base;  // Releases up to 0.5.0 did not note it.
+};
+
 // The deepest folder that has both, or the name itself if they are equal. Either may be a folder.
 std::string CommonScope(const std::string& a, const std::string& b);
 
@@ -70,11 +83,8 @@ class Contents {
   Result<bool> Has(const Published& file);
   // The last file that was published from that path, on any machine.
   Result<std::optional<Published>> LastFrom(const Path& source);
-  // The number of the version that last published the file, or 0 if none has noted it.
-  Result<uint64_t> CameAt(const Published& file);
-
-  // What NoteComing() was last given for the file, or 0.
-  Result<uint64_t> IdentityOf(const Published& file);
+  Result<Coming> ComingOf(const Published& file);
+  Result<uint64_t> CameAt(const Published& file);  // its version
 
   // Empty if the name is not folded, or if the file that it was folded into has gone.
   Result<std::optional<Fold>> FoldOf(const std::string& name);
@@ -85,8 +95,7 @@ class Contents {
   // A file of the version being drafted, whose id is loaded.
   void Add(const Published& file, Place place, Intent intent);
   void NoteSource(const Published& file, const Path& source);
-  // The user's file keeps its `identity` when it is renamed. It is 0 if the file has none.
-  void NoteComing(const Published& file, uint64_t version, uint64_t identity);
+  void NoteComing(const Published& file, const Coming& coming);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // Without a fold, the name is only one of FormerNames().
@@ -94,12 +103,15 @@ class Contents {
   // For a tree that is to take the place of `old` and of all its files, but keep their rows. Call
   // it before Load(). Every name that `old` has had is folded into the whole table.
   Status Inherit(const format::Root& old);
+  // Notes the files that a rollback from `head` to `earlier` takes out. This tree is that of
+  // `earlier`, or of a later version.
+  Status NoteRollback(const format::Root& head, const format::Root& earlier);
   std::map<std::string, std::string> Notes() const;
 
-  // For the tree of a rollback from `head` to `earlier`: the notes on the files that it takes out.
-  static Result<std::map<std::string, std::string>> NotesOnRollback(const format::Root& head,
-                                                                    const format::Root& earlier,
-                                                                    format::PageSource& pages);
+  // As Open(), for a version that is not to be indexed.
+  static Contents AsItIs(const format::Root& root, format::PageSource& pages) {
+    return {root, pages, {}};
+  }
 
  private:
   struct Copy {

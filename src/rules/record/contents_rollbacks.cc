@@ -50,38 +50,39 @@ std::optional<std::string> ScopeReplacedBy(const std::string& name, const Notes&
 
 }  // namespace
 
-Result<Notes> Contents::NotesOnRollback(const format::Root& head, const format::Root& earlier,
-                                        format::PageSource& pages) {
-  LACUNA_ASSIGN(const auto undone, NotesSince(earlier.tree, head.tree, pages));
+Status Contents::NoteRollback(const format::Root& head, const format::Root& earlier) {
+  LACUNA_ASSIGN(auto undone, NotesSince(earlier.tree, head.tree, pages_));
+  // A version of 0.2.0 has no notes, so those that it would have stand in.
+  LACUNA_ASSIGN(const Contents indexed, Open(head, pages_));
+  undone.merge(indexed.Notes());
   std::set<std::string> folders;
   for (const auto& [key, value] : undone) {
     if (key.starts_with(FoldKey("")) && value.starts_with(kFoldedRows))
       folders.insert(value.substr(1));
   }
   // Only --replace-all, or an earlier rollback, takes a note out. Any file may then have any rows.
-  LACUNA_ASSIGN(const auto differing, NotesSince(head.tree, earlier.tree, pages));
+  LACUNA_ASSIGN(const auto differing, NotesSince(head.tree, earlier.tree, pages_));
   const auto keys = std::views::keys(differing);
   LACUNA_ASSIGN(const auto left,
-                format::FindNotes(head.tree, pages, std::vector(keys.begin(), keys.end())));
+                format::FindNotes(head.tree, pages_, std::vector(keys.begin(), keys.end())));
   if (std::ranges::count(left, "") > 0) folders.insert("");
-  Contents kept(earlier, pages, {});
   for (const auto& [key, value] : undone) {
     const Digest id = ByteReader(std::string_view(key).substr(1)).Hash();
     if (key != CopiesKey(id) && key != UndoneKey(id)) continue;
-    LACUNA_ASSIGN(std::string note, kept.Note(UndoneKey(id)));
+    LACUNA_ASSIGN(std::string note, Note(UndoneKey(id)));
     if (value.find(note) != std::string::npos) note.clear();
     if (note.find(value) == std::string::npos) note += value;
-    kept.notes_[UndoneKey(id)] = std::move(note);
+    notes_[UndoneKey(id)] = std::move(note);
     // The rows that such a file had replaced come back, so it must not go in beside them.
     LACUNA_ASSIGN(const std::vector<Copy> copies, DecodeCopies(value));
     for (const Copy& copy : copies) {
       const std::optional<std::string> holder = ScopeReplacedBy(copy.name, undone, folders);
       if (!holder) continue;
-      LACUNA_ASSIGN(const auto found, format::FindFiles(earlier.tree, pages, {&copy.name, 1}));
-      if (!found.front()) kept.SetFold(copy.name, Fold{*holder});
+      LACUNA_ASSIGN(const auto found, format::FindFiles(tree_, pages_, {&copy.name, 1}));
+      if (!found.front()) SetFold(copy.name, Fold{*holder});
     }
   }
-  return std::move(kept.notes_);
+  return {};
 }
 
 }  // namespace lacuna::rules

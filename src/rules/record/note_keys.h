@@ -1,6 +1,7 @@
 // The keys of the notes that Contents keeps in a tree. They are stored: see docs/formats.md.
 #pragma once
 
+#include <format>
 #include <string>
 
 #include "rules/record/contents.h"
@@ -27,6 +28,12 @@ inline std::string SourceKey(const Path& source) {
 
 inline std::string CutKey(const std::string& name) { return "d" + name; }
 inline std::string FoldKey(const std::string& name) { return "o" + name; }
+inline std::string LostRowsKey(const std::string& name) { return "e" + name; }
+
+// An append may read or write these. They sort beside `indexed`, which it reads anyway.
+inline std::string AboveKey(uint32_t folder) { return std::format("ia{:08x}", folder); }
+inline std::string RefilledKey(const std::string& folder) { return "ir" + folder; }
+inline constexpr const char* kConditionPrefix = "iw";
 
 // The first byte of a FoldKey's value. Fold::holder follows the last two.
 inline constexpr char kNotFolded = '-';

@@ -35,6 +35,7 @@ def test_every_version_has_its_rows_in_their_order(kept, tmp_path):
 def desk_of(cluster, folder, table):
     desk = Desk(cluster, folder / "lake")
     desk.table = table
+    desk.run("upgrade @")
     return desk
 
 

@@ -44,6 +44,7 @@ def assert_is_whole_and_takes_more(cluster, store):
     assert offsets(cluster, "fed") == {"nyse": 3}
     feed(cluster, 1, 2, 3, 4)
     assert host.rows("FROM fed") == [[1], [2], [3], [4]]
+    cluster.run("upgrade", "marked")
     cluster.publish("marked", "--delete-where=x > 8")
     assert host.rows("FROM marked") == [[x] for x in range(9) if x != 7]
 

@@ -13,6 +13,7 @@ def test_no_file_that_was_taken_out_returns(make_cluster, tmp_path):
     cluster.origin.destroy()
     shutil.move(tmp_path / "origin", cluster.origin.data)
     cluster.origin.start()
+    cluster.run("upgrade", "t")
     for name in ("unclear", "clear"):
         assert "a release before 0.5.0" in refusal(cluster, "commit", lake / name)
     vouched = ("publish", "t", "--staged", lake / "unclear", "--allow-duplicates")

@@ -40,6 +40,7 @@ def test_a_store_keeps_its_ids_runs_lists_notes_tags_and_drops(
         assert repeated(cluster, *command) == tokens.strip()
     assert "choose another --id" in refusal(cluster, "publish", "named", "1.parquet", "--id=fix")
     for table, command in zip(INTERRUPTED_TABLES, INTERRUPTED, strict=True):
+        cluster.run("upgrade", table)
         _, retry = advised_flags(cluster, *command)
         assert repeated(cluster, *command, retry).startswith(f"{table}@2-")
 

@@ -131,6 +131,7 @@ def assert_serves_every_version_and_takes_more(cluster, store, seen, tmp_path):
     second = write_source(tmp_path / "sources", 2)
     assert cluster.publish("ticks", *second, "--id=second") == seen["log"][-2]["token"]
     assert heads(cluster)["ticks"] == seen["log"][0]["token"]
+    cluster.run("upgrade", "ticks")
     cluster.publish("ticks", "--staged", store / "staged")
     removal = "publish", "ticks", "--remove=day=1/1.parquet", "--split-compacted"
     if (done := cluster.run(*removal, check=False)).returncode != 0:

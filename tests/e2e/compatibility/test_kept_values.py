@@ -6,7 +6,7 @@ import pytest
 from support.checking import mend
 from support.kept.faults import cluster_of, unpack
 from support.kept.values import SYNCED, SYNCED_URL
-from support.publishing import columns, names, values, write
+from support.publishing import columns, names, upgrade_all, values, write
 
 pytest_plugins = ["support.lakes"]
 
@@ -19,6 +19,7 @@ def kept(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(kept):
     with cluster_of(kept) as cluster:
+        upgrade_all(cluster)
         yield cluster
 
 
@@ -68,6 +69,7 @@ def test_they_are_found_after_a_compaction_has_merged_both(tmp_path, order):
     lake = unpack("4b03eac-values", tmp_path) / "lake"
     with cluster_of(tmp_path) as cluster:
         for table, folder in (("merged", "raw/"), ("rebased", "")):
+            cluster.run("upgrade", table)
             cluster.run("compact", table, *order)
             assert len(names(cluster, table)) == 1
             mend(cluster, table, *(("doubled_rows", f"{folder}{name}.parquet") for name in "ab"))

@@ -1,4 +1,4 @@
-"""What 0.4.0 did not record is refused, except for its rollbacks.
+"""What 0.4.0 did not record is refused, or recorded by the upgrade.
 
 It needs 0.4.0's program in LACUNA_0_4_0, which `python -m bench.releases 846baee9` builds.
 """
@@ -33,6 +33,7 @@ def upgrade(desk):
     for node in (desk.cluster.origin, desk.cluster.host):
         node.argv[0] = str(LACUNA)
         node.restart()
+    desk.run("upgrade @", program=LACUNA)
     return lambda arguments: desk.run(f"publish @ {arguments}", program=LACUNA, check=False)
 
 
@@ -56,7 +57,6 @@ def test_a_reload_does_not_double_a_file_that_stands_in_for_its_rows(desk):
     assert sorted(desk.column("id")) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.4.0 left no note of it")
 def test_a_file_that_was_rolled_back_can_be_skipped(desk):
     desk.write("lake/wed/a.parquet", id=[3], px=[666])
     desk.publish("./lake")

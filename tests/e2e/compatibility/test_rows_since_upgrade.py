@@ -29,6 +29,7 @@ def test_rows_that_an_old_rollback_restored_are_not_missed(cluster, table):
 
 def test_nor_are_they_once_this_release_has_changed_their_file(cluster):
     assert since(cluster, "kept", 2) == [1, 2, 3]
+    cluster.run("upgrade", "kept")
     cluster.publish("kept", "--delete-where=x IN (2, 3)")
     assert "kept@3 brought back" in refusal(cluster, "kept", 2)
     assert since(cluster, "kept", 3) == []
@@ -39,6 +40,7 @@ def test_old_versions_without_a_rollback_are_answered(cluster):
 
 
 def test_only_old_versions_are_needed_to_rule_a_rollback_out(cluster, tmp_path):
+    cluster.run("upgrade", "expired")
     for x in (31, 32):
         cluster.publish("expired", write(tmp_path / f"{x}.parquet", x=[x]))
     cluster.publish("expired", "--delete-where=x = 12")

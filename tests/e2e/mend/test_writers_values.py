@@ -147,6 +147,7 @@ def test_the_ends_of_pandas_durations_are_not_taken_for_infinite(cluster, table,
 def test_a_file_that_an_earlier_release_read_otherwise_goes_in_once(tmp_path, kind):
     lake = unpack("4b03eac-misreadings", tmp_path) / "lake" / kind
     with cluster_of(tmp_path) as cluster:
+        cluster.run("upgrade", kind)
         before = heads(cluster), values(cluster, kind, "day")
         assert set(before[1]) == {3}
         cluster.publish(kind, lake)
@@ -275,6 +276,7 @@ def test_hadoops_lz4_blocks_of_several_pieces(cluster, table, path, version, dic
 )
 def test_an_earlier_releases_nat_is_null_in_a_copy_of_its_rewritten_file(tmp_path, step):
     with cluster_of(unpack("4b03eac-misreadings", tmp_path)) as cluster:
+        cluster.run("upgrade", "nat")
         cluster.run(step[0], "nat", step[1])
         cluster.run("export", "nat", tmp_path / "out")
         cluster.publish("copy", tmp_path / "out")

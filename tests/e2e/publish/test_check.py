@@ -6,7 +6,7 @@ import pytest
 
 from support.checking import findings, mend
 from support.kept.faults import cluster_of, unpack
-from support.publishing import values, write
+from support.publishing import upgrade_all, values, write
 
 
 @pytest.fixture(scope="module")
@@ -17,6 +17,7 @@ def kept(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(kept):
     with cluster_of(kept) as cluster:
+        upgrade_all(cluster)
         yield cluster
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from support.checking import findings
 from support.kept.faults import cluster_of, unpack
-from support.publishing import values
+from support.publishing import upgrade_all, values
 
 
 @pytest.fixture(scope="module")
@@ -18,6 +18,7 @@ def kept(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(kept):
     with cluster_of(kept) as cluster:
+        upgrade_all(cluster)
         yield cluster
 
 

@@ -8,7 +8,7 @@ import pytest
 from support.checking import findings, mend
 from support.kept.faults import cluster_of, unpack
 from support.kept.remedies import write_nat
-from support.publishing import refusal, values
+from support.publishing import refusal, upgrade_all, values
 
 
 @pytest.fixture(scope="module")
@@ -19,6 +19,7 @@ def kept(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(kept):
     with cluster_of(kept) as cluster:
+        upgrade_all(cluster)
         yield cluster
 
 
@@ -100,6 +101,7 @@ def test_a_guarded_correction_brings_no_misread_file_back(tmp_path):
 
 def test_the_remedy_for_resorted_doubles_keeps_a_deletion(tmp_path):
     with cluster_of(unpack("4b03eac-remedies", tmp_path)) as cluster:
+        cluster.run("upgrade", "doubled")
         cluster.run("compact", "doubled", "--sort-by=x")
         advice = cluster.run("check", "doubled", check=False).stdout
         (command,) = re.findall("take it out: `lacuna (.*?)`", advice)

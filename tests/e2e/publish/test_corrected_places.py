@@ -166,9 +166,7 @@ def test_a_rewrite_of_one_day_leaves_another_days_correction_in_its_place(desk):
 
 @pytest.mark.parametrize("fix", ["2/fix", "fix"])
 @pytest.mark.parametrize("upkeep", ["log @", "compact @"])
-def test_a_day_that_was_wholly_corrected_is_exported_in_place_and_reloaded_where_asked(
-    desk, upkeep, fix
-):
+def test_a_day_that_was_wholly_corrected_is_exported_and_reloaded_in_place(desk, upkeep, fix):
     for day in (1, 2, 3, 4):
         desk.write(f"lake/{day}/a.parquet", id=[10 * day, 10 * day + 2])
     desk.publish("./lake")
@@ -178,21 +176,25 @@ def test_a_day_that_was_wholly_corrected_is_exported_in_place_and_reloaded_where
     desk.run("export @ ./out")
     assert pq.read_table(min((desk.folder / "out").iterdir()))["id"].to_pylist() == [10, 12]
     assert pq.read_table(desk.folder / "out")["id"].to_pylist() == desk.column("id")
-    for ids, flags in (([20, 21, 22], "--before 4/a.parquet"), ([23, 20], "")):
+    for ids in ([20, 21, 22], [23, 20]):
         desk.run(upkeep)
         desk.write("lake/2/a.parquet", id=ids)
-        desk.publish(f"./lake/2 --base ./lake --replace-where id//10=2 {flags}")
-        assert desk.column("id") == [10, 12, 30, 32, *ids, 40, 42]
+        desk.publish("./lake/2 --base ./lake --replace-where id//10=2")
+        assert desk.column("id") == [10, 12, *ids, 30, 32, 40, 42]
     desk.publish(f"{desk.write('late.parquet', id=[15])} --before 2/a.parquet")
-    assert desk.column("id") == [10, 12, 30, 32, 15, 23, 20, 40, 42]
+    assert desk.column("id") == [10, 12, 15, 23, 20, 30, 32, 40, 42]
+    desk.run(upkeep)
+    desk.publish(f"{desk.write('later.parquet', id=[25])} --before 3/a.parquet")
+    assert desk.column("id") == [10, 12, 15, 23, 20, 25, 30, 32, 40, 42]
+    desk.run("export @ ./again")
+    assert pq.read_table(desk.folder / "again")["id"].to_pylist() == desk.column("id")
 
 
 def test_a_span_that_was_wholly_corrected_is_replaced_in_place(desk):
     hours(desk, "a.parquet", "b.parquet", "c.parquet")
     correct(desk, "fix.parquet", 7, 5, 6, 4)
     new = desk.write("new.parquet", id=[50, 5], sym=["A", "A"], ts=[1, 1], px=[0, 0])
-    desk.refused(f"publish @ {new} --replace-where ts=1", "place_in_doubt")
-    desk.publish(f"{new} --replace-where ts=1 --before c.parquet")
+    desk.publish(f"{new} --replace-where ts=1")
     assert desk.column("id") == [0, 1, 2, 3, 50, 5, 8, 9, 10, 11]
 
 

@@ -50,15 +50,3 @@ def test_check_finds_files_in_the_order_of_their_names_bytes(desk):
     """0.3.0 took a folder's files so."""
     desk.publish(" ".join(str(desk.write(f"part-{x}.parquet", x=[x])) for x in (10, 2)))
     assert not succeeds(desk, "check @")
-
-
-def test_a_retry_is_known_though_its_folder_is_now_listed_in_another_order(desk):
-    """0.4.0 listed `q-1.1` before `q-1`. The two readings of a point stand in for that."""
-    desk.publish(desk.write("old.parquet", x=[0]))
-    for x, name in enumerate(("9.3", "9.27"), 1):
-        desk.write(f"lake/{name}.parquet", x=[x])
-    job = "publish @ ./lake --replace-all --after-point"
-    lose_token(desk.cluster, *desk.words(f"{job} counter"))
-    desk.publish(desk.write("later.parquet", x=[3]))
-    desk.run(f"{job} fraction", check=False)
-    assert 3 in desk.column("x")

@@ -645,13 +645,12 @@ BY_VALUES = {
         write span 21@1
         publish ./span.parquet --replace-where id=21 --by-values --before 3.parquet
         rows 10 11 20 21@1 30 31""",
-    "so does a day that was wholly corrected": f"""{DAYS}
+    "a day that was wholly corrected keeps its place": f"""{DAYS}
         write fix 20@1 21@1
         publish ./fix.parquet --upsert-by id --by-values
         write lake/tue/a 20@2
         refused rows_in_doubt ./lake
-        refused place_in_doubt ./lake --replace-where 'id BETWEEN 20 AND 29'
-        publish ./lake --replace-where 'id BETWEEN 20 AND 29' --before wed/a.parquet
+        follow 1 id BETWEEN 20 AND 29
         rows 10 11 20@2 30 31""",
     "a span may have the name of the file that it cuts": f"""{FLAT}
         write lake/3 31@1

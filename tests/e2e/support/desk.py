@@ -11,6 +11,10 @@ from support.publishing import write
 from support.step_relay import held_at_step
 
 
+def offers_in(done):
+    return re.findall(r"`(lacuna (?:publish|upgrade) .*?)`", done.stderr)
+
+
 class Desk:
     """In commands and SQL, `@` is the table. In commands, `./` is the folder."""
 
@@ -46,7 +50,7 @@ class Desk:
         done = self.run(command, check=False)
         assert done.returncode == 1 and says in done.stderr, done.stderr
         assert self.token() == before
-        return re.findall(r"`(lacuna publish .*?)`", done.stderr)
+        return offers_in(done)
 
     def follow(self, advice):
         for command in advice.split(" && "):

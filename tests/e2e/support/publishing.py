@@ -21,6 +21,12 @@ def listing(cluster, *arguments):
     return json.loads(cluster.run(*arguments, "--json").stdout)
 
 
+def upgrade_all(cluster):
+    """Lets this release publish to each table that an earlier one made."""
+    for table in heads(cluster):
+        cluster.run("upgrade", table)
+
+
 def names(cluster, table, *flags):
     return cluster.run("files", table, "--names", *flags).stdout.splitlines()
 

@@ -3,6 +3,7 @@
     write lake/mon/a 10 11@2    A file lake/mon/a.parquet, with the trade 10 at the price 0 and 11 at 2
     publish ./lake              Any of lacuna's commands, which must succeed. Its table is implied.
     refused REASON ./lake       A publish that must fail so, and change nothing
+    fails REASON ./lake         The same, for a table that does not exist yet
     follow 1 id<20              Runs the refusal's first command, with that for its CONDITION
     rows 10 11@2                The table's rows, in their order
     mv, cp and rm               Of files and folders
@@ -18,7 +19,8 @@ from datetime import datetime
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from support.desk import Desk
+from support.desk import Desk, offers_in
+from support.publishing import heads
 
 
 def trades(words):
@@ -59,6 +61,13 @@ class Story:
         reason, _, arguments = rest.partition(" ")
         self.offers = self.desk.refused(f"publish @ {arguments}", f"[{reason}]")
 
+    def do_fails(self, rest):
+        reason, _, arguments = rest.partition(" ")
+        done = self.desk.run(f"publish @ {arguments}", check=False)
+        assert done.returncode == 1 and f"[{reason}]" in done.stderr, done.stderr
+        assert self.desk.table not in heads(self.desk.cluster)
+        self.offers = offers_in(done)
+
     def do_follow(self, rest):
         number, _, condition = rest.partition(" ")
         offer = self.offers[int(number) - 1]
@@ -73,7 +82,11 @@ class Story:
         source.rename(target)
 
     def do_cp(self, rest):
-        shutil.copy(*map(self.path, rest.split()))
+        source, target = map(self.path, rest.split())
+        if source.is_dir():
+            shutil.copytree(source, target, copy_function=shutil.copy)
+        else:
+            shutil.copy(source, target)
 
     def do_rm(self, rest):
         path = self.path(rest)

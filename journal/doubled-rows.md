@@ -1,0 +1,56 @@
+# The last ways to double a row
+
+## The problem
+
+After [names or values](names-or-values.md), testers still doubled rows in five ways. In each, one step knew something that a later
+step needed, and threw it away. `tests/e2e/publish/test_doubling.py` has stories of these kinds.
+
+| The story | What was lost | The rule |
+|---|---|---|
+| `lake/tue/late.parquet` is published alone, and `tue/` is then replaced | The folders above the name | The record keeps their hashes. A folder is no scope while a file from it has a name outside it (`change/strays.cc`). |
+| Rows are deleted, their correction is appended under another name, and the folder is replaced | That rows had left the name | The record notes the name. It is no scope while a later file has times within those of the reload (likewise). |
+| An addition is staged, and its folder is replaced before its commit | That an addition has read a version too | The record has the last replacement of each scope. An addition that one has overtaken is refused (`change/overtaken.cc`). |
+| A growing file is closed into another folder | Nothing: the check looked in one folder | It looks at every new file (`change/growing.cc`). |
+| Two exports of one table start another | Which export a file is of | An export's files share one time of modification (`change/exports.cc`). |
+
+## Options that lost
+
+**One check of bounds for all five:** refuse a replacement if a file that stays lies within the new files' bounds. It needs no record.
+But a correction differs from its row in some column, so bounds in every column miss just the files that matter. And with times alone,
+a table with a folder for each venue could never be reloaded.
+
+**Refuse the late file when it is published,** if the table has a folder of the name above it. That misses a file that comes before its
+folder, and one with its own `--base`.
+
+**Make every deletion turn a table to values.** It is the simplest rule, and breaks every job that takes a busted trade out.
+
+**Never trust a name that has lost rows.** Any later file may be the correction, so every reload of an old day with a busted trade would
+stop. Times clear the other days' files. That assumes that a correction stays within its scope's times. One that leaves them also
+escapes `--replace-where` on those times, so both modes give the same rows. Without times, a file is cleared only if it shares no value in any column.
+A `column=value` folder needs none of this, since no file outside it may have its value.
+
+**For exports:**
+
+| Way | Why not |
+|---|---|
+| An id in each footer | An unchanged file is exported with its stored bytes. Mending and `sync` rely on that. |
+| A marker file | `FROM 'out/**'` and any loop over the folder would meet a file that is no Parquet |
+| One folder is one export | `rsync` without `--delete` puts two into one folder |
+| Bounds alone | It refuses a single export of files that overlap, and misses two in which every price differs |
+
+A time is invisible to readers, and survives `cp -p` and `rsync -a`. Its fixed last digits tell it from the equal times that `cp -r`
+gives small files. Where it is lost, bounds decide whether to ask.
+
+## What no program could tell
+
+- A file from elsewhere, such as `/tmp/late.parquet`, is appended, and a replacement of `tue/` later brings its rows too. Nothing ties
+  the two but a key that only the user knows.
+- A file is appended after its folder was replaced by files that have its rows, by a command that began after that replacement. It
+  can't be told from a late file with new rows. No key is enforced on appends.
+- Two exports have lost their times, and no row of one equals a row of the other. They can't be told from two parts of an archive.
+
+## Costs
+
+An append writes one note for each folder above its name that the table has not met, beside a note that it already reads. It reads more
+only if another commit has landed since it began. A replacement reads nothing outside its scope unless one of these notes says so.
+None of this was timed.

@@ -1,0 +1,107 @@
+#include "publish/change/overtaken.h"
+
+#include <algorithm>
+
+#include "format/tree/name_prefix.h"
+#include "format/tree/notes.h"
+#include "publish/change/row_chooser.h"
+#include "publish/change/scopes.h"
+#include "publish/record/extent.h"
+#include "rules/record/note_keys.h"
+
+namespace lacuna::publish {
+namespace {
+
+constexpr size_t kConditionBytesMax = 1000;
+
+Error Overtaken(const Change& change, uint64_t version, std::string_view scope) {
+  return Fail(Code::kConflict, Reason::kTableChanged,
+              "version {} has replaced {} since this command read the table, and may have brought "
+              "this file's rows. If it has, leave the file out. If they are still new: `{}`",
+              version, scope, change.typed.With("--allow-duplicates").Text());
+}
+
+Status CheckConditions(Table& table, const format::Root& draft, const Change& change,
+                       const StagedFile& file, const Workspace& workspace, Problems& problems) {
+  // An origin has no engine, and hands the append back to its publisher on any failure.
+  if (change.chooser == nullptr) return Overtaken(change, draft.number - 1, "rows");
+  const std::string prefix = format::NoteName(rules::kConditionPrefix);
+  LACUNA_ASSIGN(const auto notes, format::RecordsWithPrefix(draft.tree, table, prefix));
+  for (const format::Page::Name& note : notes) {
+    const uint64_t version = std::strtoull(note.name.c_str() + prefix.size(), nullptr, 10);
+    if (version <= file.seen_in) continue;
+    const Change alone{
+        .files = {file}, .delete_where = note.absorber_name, .columns = change.columns};
+    // The condition may name a column that has since gone.
+    const auto counts = RowChooser(table, workspace).CountMatching(draft, alone);
+    if (!counts.ok() && counts.error().code == Code::kUnavailable) return counts.error();
+    if (counts.ok() && counts->front() == 0) continue;
+    problems.Check(file.source.native(),
+                   Overtaken(change, version, "the rows where " + note.absorber_name));
+    break;
+  }
+  return {};
+}
+
+Status CheckAddition(Table& table, const format::Root& draft, const Change& change,
+                     const StagedFile& file, const Workspace& workspace, Problems& problems) {
+  const auto in_table = [&](size_t i) { return draft.tree.summary.BoundsOf(draft.columns[i]); };
+  const std::string& name = file.entry.name;
+  std::vector<std::string> folders = {""};
+  for (size_t end = name.find('/'); end != name.npos; end = name.find('/', end + 1))
+    folders.push_back(name.substr(0, end + 1));
+  // A file that is named alone still gets the values of the `column=value` folders above it.
+  std::string above;
+  for (const Path& part : file.source.parent_path()) {
+    above = part.native().find('=') != above.npos ? above + part.native() + '/' : "";
+    if (!above.empty()) folders.push_back(above);
+  }
+  std::vector<std::string> keys(folders.size());
+  std::ranges::transform(folders, keys.begin(), rules::RefilledKey);
+  keys.emplace_back(rules::kConditionPrefix);
+  LACUNA_ASSIGN(const auto notes, format::FindNotes(draft.tree, table, keys));
+  for (size_t i = 0; i < notes.size(); ++i) {
+    const uint64_t version = std::strtoull(notes[i].c_str(), nullptr, 10);
+    if (version <= file.seen_in) continue;
+    if (!MayRestate(draft, ExtentOf(file, draft), in_table)) break;
+    if (i == folders.size())
+      return CheckConditions(table, draft, change, file, workspace, problems);
+    problems.Check(file.source.native(),
+                   Overtaken(change, version, i == 0 ? "the whole table" : folders[i]));
+    break;
+  }
+  return {};
+}
+
+}  // namespace
+
+Status TrackReplacements(Table& table, const format::Root& draft, const Change& change,
+                         Arrivals& arrivals, const Workspace& workspace, Problems& problems) {
+  // A channel's offset says which rows are new. A sync compares the table with its source.
+  if (change.is_fed || change.operation == kSyncOperation || change.upserts()) return {};
+  rules::PlaceComparer places(draft.columns, change.columns.rename);
+  const Terms terms(change.terms, places);
+  const std::string version = std::to_string(draft.number);
+  std::map<std::string, std::string>& notes = arrivals.index_notes;
+  for (const StagedFile* file : arrivals.files) {
+    // A rewrite has only rows that the table had.
+    if (file->intent.rewrites) continue;
+    if (change.replace_all) {
+      notes[rules::RefilledKey("")] = version;
+    } else if (change.replaces_rows) {
+      notes[rules::kConditionPrefix] = version;
+      notes[rules::kConditionPrefix + version] =
+          change.delete_where.size() <= kConditionBytesMax ? change.delete_where : "true";
+    } else if (const auto term = arrivals.terms.find(file->entry.name);
+               term != arrivals.terms.end()) {
+      const std::string& scope = terms.all()[term->second].text;
+      if (scope.ends_with('/')) notes[rules::RefilledKey(scope)] = version;
+    } else if (file->seen_in.value_or(draft.number) + 1 < draft.number && !file->intent.doubles &&
+               file->entry.live_rows() > 0 && problems.empty()) {
+      LACUNA_TRY(CheckAddition(table, draft, change, *file, workspace, problems));
+    }
+  }
+  return {};
+}
+
+}  // namespace lacuna::publish
