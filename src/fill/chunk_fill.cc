@@ -43,8 +43,12 @@ class Chunks final : public Waiter {
 
   std::vector<BorrowedChunk> Borrowed() const {
     std::vector<BorrowedChunk> borrowed;
-    if (admission_->coverage().elsewhere.chunks == 0) return borrowed;
     for (size_t file = 0; file < files_.size(); ++file) {
+      if (auto start = admission_->InSegment(files_[file].table, *files_[file].footer)) {
+        borrowed.push_back(
+            {file, BorrowedChunk::kWholeFile, std::move(start->file_name), start->offset});
+      }
+      if (admission_->coverage().elsewhere.chunks == 0) continue;
       for (const uint32_t chunk : files_[file].chunks) {
         auto place = admission_->Borrowed(files_[file].table, *files_[file].footer, chunk);
         if (place) borrowed.push_back({file, chunk, std::move(place->file_name), place->offset});

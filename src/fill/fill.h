@@ -39,6 +39,9 @@ struct RowGroupRef {
 
 // A held chunk that is read from another file's copy, as after a compaction.
 struct BorrowedChunk {
+  // In place of a chunk: the whole file lies in a segment, from `offset` on.
+  static constexpr uint32_t kWholeFile = UINT32_MAX;
+
   size_t file = 0;
   uint32_t chunk = 0;
   std::string lender;  // a name in the mirror's folder

@@ -29,6 +29,12 @@ class Admission {
   // Set if the chunk is read from another file's copy, as after a compaction.
   virtual std::optional<Location> Borrowed(std::string_view table, const format::Footer& footer,
                                            uint32_t index) const = 0;
+  // Set if the file lies in a segment. A chunk that is not borrowed is then that far behind its
+  // offset in the source file.
+  virtual std::optional<Location> InSegment(std::string_view /*table*/,
+                                            const format::Footer& /*footer*/) const {
+    return std::nullopt;
+  }
   // What Begin found. `lacking` counts the first Wanted(), so here `held` includes what another
   // fill has only written.
   virtual const Coverage& coverage() const = 0;

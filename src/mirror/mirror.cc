@@ -108,7 +108,9 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
       derived(file_system, options.folder / "partials"),
       clock(presence.totals().clock,
             options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
-      files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
+      segments(file_system, disk.descriptors, disk.folder, presence, options.own_small_files_max),
+      files(disk, presence, segments,
+            options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
       recorder(disk, presence, pinned, files, pages, clock, options.io_threads_max),
       evictor(presence, pins, files, recorder, clock),
@@ -117,7 +119,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
              pins, pinned, derived, files, pages, recorder, evictor, survey, clock),
       tenancy(budget, options.room_wait),
-      janitor(options, disk, presence, pinned, files, pages, recorder, budget),
+      janitor(options, disk, presence, pinned, segments, files, pages, recorder, budget),
       errands(options.tidy_interval > Duration::zero()) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -255,7 +257,9 @@ Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
   parts_->errands.Finish();
   return parts_->recorder.Healing([&]() -> Result<EvictReport> {
     LACUNA_TRY(parts_->janitor.ScanOnce());
-    return parts_->budget.Evict(request);
+    LACUNA_ASSIGN(const EvictReport report, parts_->budget.Evict(request));
+    LACUNA_TRY(parts_->segments.RemoveEmptied());
+    return report;
   });
 }
 

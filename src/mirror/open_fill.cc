@@ -119,7 +119,18 @@ class FillAdmission final : public Admission {
     const Donor* const lender = need.ok() ? (*need)->Lender(index) : nullptr;
     if (lender == nullptr) return std::nullopt;
     const SparseFile& file = *lender->file();
-    return Location{file.name().ToString(), file.footer()->chunk_range(lender->index()).offset};
+    Location place = file.location();
+    place.offset += file.footer()->chunk_range(lender->index()).offset;
+    return place;
+  }
+
+  std::optional<Location> InSegment(std::string_view table,
+                                    const format::Footer& footer) const override {
+    for (auto [place, end] = by_id_.equal_range(footer.id()); place != end; ++place) {
+      const SparseFile& file = *needs_[place->second].file();
+      if (file.name().table == table && file.in_segment()) return file.location();
+    }
+    return std::nullopt;
   }
 
   const Coverage& coverage() const override { return coverage_; }

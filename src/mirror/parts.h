@@ -8,7 +8,8 @@
 //   4. Recorder::repair_mutex_, PinStore::change_mutex_
 //   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, Recorder::moves_mutex_, then
 //      FileSet::load_mutexes_
-//   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_
+//   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_, Segment::layout_mutex_, then
+//      Segment::sync_mutex_
 //   7. Presence::index_mutex_, Presence::mutex_, then Presence::reader_mutex_, which are held over
 //      the database's calls
 //   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others
@@ -32,6 +33,7 @@
 #include "mirror/store/pinned_copy.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/recorder.h"
+#include "mirror/store/segment_set.h"
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
 #include "mirror/upkeep/budget.h"
@@ -63,6 +65,7 @@ struct Parts {
   Disk disk;
   DerivedFile derived;
   HeatClock clock;
+  SegmentSet segments;
   FileSet files;
   PageStore pages;
   Recorder recorder;

@@ -52,6 +52,12 @@ class SeatedAdmission final : public Admission {
     return fill ? fill->Borrowed(table, footer, index) : std::nullopt;
   }
 
+  std::optional<Location> InSegment(std::string_view table,
+                                    const format::Footer& footer) const override {
+    const auto fill = seat_.Peek();
+    return fill ? fill->InSegment(table, footer) : std::nullopt;
+  }
+
   const Coverage& coverage() const override { return coverage_; }
 
   uint64_t reopenings() const override { return reopenings_; }

@@ -26,7 +26,7 @@
 namespace lacuna::mirror {
 
 struct Options {
-  // The host's data folder. Sparse files go in its mirror/, and nothing else does.
+  // The host's data folder. Sparse files and segments go in its mirror/, and nothing else does.
   Path folder;
   // Allocated bytes of sparse files, the presence database and spill. The default is half of what
   // the disk could give the mirror. Either way a margin of the disk is left free.
@@ -36,6 +36,10 @@ struct Options {
   uint64_t files_max = 4'000'000;
   // Of the disk. The mirror takes at most half of those that it could have, or what it holds.
   std::function<std::optional<uint64_t>()> free_inodes = [] { return std::nullopt; };
+  // Small files share segments, which spares each a sync and an inode. That gains little for a
+  // table with few of them, so this many of each table's, from the start on, get a file of their
+  // own.
+  uint64_t own_small_files_max = 64;
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;
   size_t descriptors_max = 64;

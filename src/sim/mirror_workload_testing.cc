@@ -12,7 +12,6 @@
 #include "mirror/backlog.h"
 #include "mirror/mirror.h"
 #include "mirror/mirror_testing.h"
-#include "mirror/store/presence_schema.h"
 #include "sim/raw_mirror_testing.h"
 #include "sim/workloads_testing.h"
 
@@ -70,6 +69,8 @@ mirror::Head HeadAt(const std::string& table, uint64_t number) {
 
 class MirrorWorkload final : public Workload {
  public:
+  explicit MirrorWorkload(bool with_segments) : with_segments_(with_segments) {}
+
   Step Advance(FileSystem& disk, Random& random) override {
     during_ = after_;
     fill_.clear();
@@ -183,6 +184,8 @@ class MirrorWorkload final : public Workload {
     if (random.Percent(40)) options.descriptors_max = 1;
     if (random.Percent(30)) options.cache_bytes = 0;
     if (random.Percent(50)) options.carry_first_bytes_max = 0;
+    // Some files keep a sparse file of their own, and may come back in a window after an eviction.
+    if (with_segments_) options.own_small_files_max = random.Below(2);
     LACUNA_ASSIGN(mirror_, Mirror::Open(disk, options));
     settled_ = false;
     return {};
@@ -301,9 +304,7 @@ class MirrorWorkload final : public Workload {
   Status PinAsEarlierRelease(FileSystem& disk, const std::string& name) {
     Close();
     return ChangePin(name, true, [&]() -> Status {
-      LACUNA_ASSIGN(const auto database,
-                    Database::Open(disk, Path(kFolder) / "presence.db",
-                                   mirror::kPresenceFormatVersion, mirror::kPresenceSchema));
+      LACUNA_ASSIGN(const auto database, OpenRawPresence(disk, kFolder));
       return database->Run("INSERT INTO pins VALUES (NULL, ?, 0, 0, 0)", name);
     });
   }
@@ -442,6 +443,7 @@ class MirrorWorkload final : public Workload {
     return {};
   }
 
+  const bool with_segments_;
   std::unique_ptr<Mirror> mirror_;
   std::vector<std::pair<std::vector<Wish>, std::unique_ptr<mirror::Admission>>> staged_;
   bool tight_ = false;
@@ -453,6 +455,7 @@ class MirrorWorkload final : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> MakeMirrorWorkload() { return std::make_unique<MirrorWorkload>(); }
+std::unique_ptr<Workload> MakeMirrorWorkload() { return std::make_unique<MirrorWorkload>(false); }
+std::unique_ptr<Workload> MakeSegmentsWorkload() { return std::make_unique<MirrorWorkload>(true); }
 
 }  // namespace lacuna::sim

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/sqlite.h"
 #include "format/outline.h"
 #include "mirror/store/presence_schema.h"
@@ -18,13 +19,28 @@ struct Row {
   std::string map;
   std::string excerpt;
   uint64_t footer_size = 0;
+  std::string window;
 };
+
+// The bytes of the file's own sparse file, or those of its window.
+Result<std::string> ReadBytes(FileSystem& disk, const Path& folder, const Row& row,
+                              uint64_t file_size, Path& path) {
+  path = folder / "mirror" / (row.table + "." + row.id.Hex());
+  if (row.window.empty()) return disk.ReadFile(path);
+  ByteReader in(row.window);
+  path.replace_filename(std::format("{}.{:016x}.segment", row.table, in.U64()));
+  const uint64_t offset = in.Varint();
+  const std::string_view checked = std::string_view(row.window).substr(0, row.window.size() - 8);
+  LACUNA_CHECK(offset % kBlockBytes == 0 && in.U64() == FastHash(checked, row.id.Prefix()));
+  LACUNA_ASSIGN(const auto segment, disk.Open(path, OpenMode::kRead));
+  return segment->ReadString(offset, file_size);
+}
 
 Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
                  const format::TestFile& source, RawMirror& raw) {
-  const Path path = folder / "mirror" / (row.table + "." + row.id.Hex());
-  const Result<std::string> bytes = disk.ReadFile(path);
   const format::Footer& footer = *source.footer;
+  Path path;
+  const Result<std::string> bytes = ReadBytes(disk, folder, row, footer.file_size(), path);
   const bool marked = row.footer_size != footer.size();
   const std::string end = marked ? std::string(row.id.view()) + "LMK1" : footer.bytes();
   const std::string expected = source.bytes.substr(0, source.bytes.size() - end.size()) + end;
@@ -45,7 +61,7 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
     raw.held.insert(hash);
     return {};
   };
-  if (!marked || row.map.find_first_not_of('\0') != std::string::npos) {
+  if (!marked || row.map.find_first_not_of('\0') < (footer.chunk_count() + 7) / 8) {
     LACUNA_TRY(check({footer.file_size() - end.size(), end.size()}, row.id));
   }
   raw.held.insert(row.id);
@@ -67,21 +83,27 @@ Status CheckFile(FileSystem& disk, const Path& folder, const Row& row,
 
 }  // namespace
 
+Result<std::unique_ptr<Database>> OpenRawPresence(FileSystem& disk, const Path& folder) {
+  const auto open = [&](int format) {
+    return Database::Open(disk, folder / "presence.db", format, mirror::kPresenceSchema);
+  };
+  auto database = open(mirror::kPresenceFormatVersion);
+  if (database.ok() || database.error().code != Code::kInvalid) return database;
+  return open(mirror::kPresenceFormatWithSegments);
+}
+
 Result<RawMirror> ReadRawMirror(FileSystem& disk, const Path& folder,
                                 std::span<const format::TestFile> files) {
   RawMirror raw;
   if (!disk.Stat(folder / "presence.db").ok()) return raw;
-  LACUNA_ASSIGN(const auto database,
-                Database::Open(disk, folder / "presence.db", mirror::kPresenceFormatVersion,
-                               mirror::kPresenceSchema));
+  LACUNA_ASSIGN(const auto database, OpenRawPresence(disk, folder));
   std::vector<Row> rows;
   LACUNA_TRY(database->Query(
-      "SELECT table_name, id, map, (SELECT map FROM maps AS other WHERE other.key = -files.key), "
-      "footer_size "
-      "FROM files JOIN maps USING (key)",
+      "SELECT table_name, id, own.map, fixed.map, footer_size, fixed.heat FROM files "
+      "JOIN maps AS own USING (key) LEFT JOIN maps AS fixed ON fixed.key = -files.key",
       [&](const SqlRow& row) {
         rows.push_back({std::string(row.Bytes(0)), row.Hash(1), std::string(row.Bytes(2)),
-                        std::string(row.Bytes(3)), row.Uint(4)});
+                        std::string(row.Bytes(3)), row.Uint(4), std::string(row.Bytes(5))});
       }));
   LACUNA_TRY(database->Query("SELECT bytes FROM pages",
                              [&](const SqlRow& row) { raw.held.insert(Sha256(row.Bytes(0))); }));

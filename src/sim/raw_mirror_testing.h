@@ -9,6 +9,7 @@
 #include "base/file.h"
 #include "base/hash.h"
 #include "base/result.h"
+#include "base/sqlite.h"
 #include "format/format_testing.h"
 
 namespace lacuna::sim {
@@ -20,6 +21,8 @@ struct RawMirror {
   // The blocks that those chunks and footers touch.
   uint64_t needed_bytes = 0;
 };
+
+Result<std::unique_ptr<Database>> OpenRawPresence(FileSystem& disk, const Path& folder);
 
 // Fails unless every bit that is set, and every file's row, has the right bytes behind it.
 Result<RawMirror> ReadRawMirror(FileSystem& disk, const Path& folder,

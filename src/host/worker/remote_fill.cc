@@ -19,10 +19,6 @@ namespace {
 // How long a scan may go on after its versions have been found not to be the latest.
 constexpr Duration kGuessCheckInterval = std::chrono::milliseconds(5);
 
-mirror::Location OwnPlace(const format::FileChunks& file, const format::Chunk& chunk) {
-  return {mirror::FileName{file.table, file.footer->id()}.ToString(), chunk.offset};
-}
-
 class RemoteFill final : public fill::Fill {
  public:
   RemoteFill(Daemon& daemon, ChunkReader& chunks, std::vector<format::FileChunks> needs,
@@ -62,9 +58,7 @@ class RemoteFill final : public fill::Fill {
       }));
     }
     const format::Chunk wanted = need.footer->chunk(chunk);
-    const auto lender = borrowed_.find({file, chunk});
-    const bool read = chunks_.Read(
-        lender != borrowed_.end() ? lender->second : OwnPlace(need, wanted), wanted, buffer);
+    const bool read = chunks_.Read(PlaceOf(file, chunk, wanted.offset), wanted, buffer);
     return read ? Status() : ReadThroughDaemon(file, chunk, buffer);
   }
 
@@ -90,6 +84,16 @@ class RemoteFill final : public fill::Fill {
   }
 
  private:
+  mirror::Location PlaceOf(size_t file, uint32_t chunk, uint64_t source_offset) const {
+    if (const auto lender = borrowed_.find({file, chunk}); lender != borrowed_.end())
+      return lender->second;
+    const auto segment = borrowed_.find({file, fill::BorrowedChunk::kWholeFile});
+    if (segment != borrowed_.end())
+      return {segment->second.file_name, segment->second.offset + source_offset};
+    return {mirror::FileName{needs_[file].table, needs_[file].footer->id()}.ToString(),
+            source_offset};
+  }
+
   // A scan of held chunks has no other reason to call the daemon. One thread asks for all.
   Status CheckGuess() {
     Deadline due = next_guess_check_;

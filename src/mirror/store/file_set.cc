@@ -20,9 +20,10 @@ constexpr Duration kWholeFooterIdleMax = std::chrono::minutes(2);
 
 }  // namespace
 
-FileSet::FileSet(Disk& disk, Presence& presence, uint64_t cache_bytes)
+FileSet::FileSet(Disk& disk, Presence& presence, SegmentSet& segments, uint64_t cache_bytes)
     : disk_(disk),
       presence_(presence),
+      segments_(segments),
       cache_bytes_(cache_bytes - (cache_bytes / kWholeFooterShare)),
       last_key_(presence.totals().file_key_max),
       whole_footers_(cache_bytes / kWholeFooterShare, kWholeFooterIdleMax),
@@ -81,19 +82,19 @@ Result<format::FooterPtr> FileSet::WholeFooter(SparseFile& file) {
   if (file.marked()) return nullptr;
   const format::FooterPtr excerpt = file.footer();
   LACUNA_ASSIGN(format::FooterPtr whole,
-                ReadFooter(file.name(), excerpt->file_size(), excerpt->size()));
+                ReadFooter(file.location(), file.name().id, excerpt->file_size(), excerpt->size()));
   file.Offer(whole);
   return whole;
 }
 
-Result<format::FooterPtr> FileSet::ReadFooter(const FileName& name, uint64_t file_size,
-                                              uint64_t footer_size) {
+Result<format::FooterPtr> FileSet::ReadFooter(const Location& start, const Digest& id,
+                                              uint64_t file_size, uint64_t footer_size) {
   LACUNA_ASSIGN(const auto file,
-                disk_.file_system.Open(disk_.folder / name.ToString(), OpenMode::kRead));
+                disk_.file_system.Open(disk_.folder / start.file_name, OpenMode::kRead));
   const auto read = [&]() -> Result<format::FooterPtr> {
     const uint64_t size = std::min(footer_size, format::kFooterBytesMax);
-    LACUNA_ASSIGN(std::string bytes, file->ReadString(file_size - size, size));
-    return format::Footer::Parse(std::move(bytes), name.id);
+    LACUNA_ASSIGN(std::string bytes, file->ReadString(start.offset + file_size - size, size));
+    return format::Footer::Parse(std::move(bytes), id);
   };
   Result<format::FooterPtr> footer = read();
   if (footer.ok()) {
@@ -115,7 +116,20 @@ Status FileSet::RemoveDamaged(const FileRow& row, const Error& cause) {
     if (unplaced_.erase(row.name) == 0) ++disk_.damaged_files;
   }
   disk_.damaged_chunks += row.held.chunks;
-  return disk_.file_system.Remove(disk_.folder / row.name.ToString());
+  const std::unique_ptr<FileBytes> bytes = BytesOf(row);
+  bytes->NoteStored(0, 0);
+  return bytes->Remove();
+}
+
+std::unique_ptr<FileBytes> FileSet::BytesOf(const FileRow& row) const {
+  return segments_.Open(row.name, row.file_size, row.window);
+}
+
+// The excerpt is checked, and the row's size is not.
+SparseFilePtr FileSet::FromRow(const FileRow& row, format::FooterPtr excerpt) const {
+  auto bytes = segments_.Open(row.name, excerpt->file_size(), row.window);
+  return std::make_shared<SparseFile>(disk_, std::move(bytes), row.name, row.key,
+                                      std::move(excerpt), &row);
 }
 
 // Null if it is damaged or an earlier release wrote the row, or if the file is gone or cut short.
@@ -124,18 +138,21 @@ SparseFilePtr FileSet::FromStoredExcerpt(const FileRow& row) const {
   if (!stored.ok()) return nullptr;
   const std::vector<uint32_t> held = row.HeldChunks((*stored)->chunk_count());
   const bool needs_file = !held.empty() || row.footer_size == (*stored)->size();
-  const Result<FileInfo> info = disk_.file_system.Stat(disk_.folder / row.name.ToString());
+  auto bytes = segments_.Open(row.name, (*stored)->file_size(), row.window);
+  const Result<FileInfo> info = bytes->Stat();
   const bool whole = info.ok() && info->size == (*stored)->file_size();
   if ((needs_file && !whole) || !format::CoversChunks(**stored, held)) return nullptr;
-  return std::make_shared<SparseFile>(disk_, row.name, row.key, *stored, &row,
+  return std::make_shared<SparseFile>(disk_, std::move(bytes), row.name, row.key, *stored, &row,
                                       info.ok() ? std::optional(*info) : std::nullopt);
 }
 
 bool FileSet::EndsInMark(const FileRow& row) const {
-  const auto file = disk_.file_system.Open(disk_.folder / row.name.ToString(), OpenMode::kRead);
+  const Location start = BytesOf(row)->location();
+  const auto file = disk_.file_system.Open(disk_.folder / start.file_name, OpenMode::kRead);
   const std::string mark = MarkOf(row.name.id);
   if (!file.ok() || row.file_size < mark.size()) return false;
-  const Result<std::string> end = (*file)->ReadString(row.file_size - mark.size(), mark.size());
+  const Result<std::string> end =
+      (*file)->ReadString(start.offset + row.file_size - mark.size(), mark.size());
   return end.ok() && *end == mark;
 }
 
@@ -150,11 +167,16 @@ Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPt
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
   if (!row) return nullptr;
   LACUNA_TRY(format::CheckTableName(name.table));
+  if (row->lost_window) {
+    LACUNA_TRY(RemoveDamaged(*row, Fail(Code::kCorrupt, Reason::kDamagedDatabase,
+                                        "its place in its segment is not known")));
+    return nullptr;
+  }
   if (SparseFilePtr file = FromStoredExcerpt(*row)) return Insert(std::move(file));
   format::FooterPtr whole = given && given->whole() ? given : nullptr;
   if (!whole && EndsInMark(*row)) {
     if (given && format::CoversChunks(*given, row->HeldChunks(given->chunk_count()))) {
-      return Insert(std::make_shared<SparseFile>(disk_, name, row->key, std::move(given), &*row));
+      return Insert(FromRow(*row, std::move(given)));
     }
     if (unplaced == Unplaced::kKeep) {
       const MutexLock lock(mutex_);
@@ -163,7 +185,8 @@ Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPt
     }
   }
   if (!whole) {
-    Result<format::FooterPtr> read = ReadFooter(name, row->file_size, row->footer_size);
+    Result<format::FooterPtr> read =
+        ReadFooter(BytesOf(*row)->location(), name.id, row->file_size, row->footer_size);
     if (!read.ok()) {
       const Error& error = read.error();
       if (error.code != Code::kCorrupt && error.code != Code::kNotFound) return error;
@@ -173,7 +196,7 @@ Result<SparseFilePtr> FileSet::LoadLocked(const FileName& name, format::FooterPt
     whole = *std::move(read);
   }
   auto excerpt = format::CutExcerptOfChunks(whole, row->HeldChunks(whole->chunk_count()));
-  auto file = std::make_shared<SparseFile>(disk_, name, row->key, std::move(excerpt), &*row);
+  SparseFilePtr file = FromRow(*row, std::move(excerpt));
   file->Offer(whole);
   return Insert(std::move(file));
 }
@@ -211,7 +234,9 @@ Result<SparseFilePtr> FileSet::MakeLocked(const FileName& name, const format::Fo
   // The new file will replace any old one, whose row must not come back.
   LACUNA_TRY(presence_.Settle());
   auto excerpt = footer->whole() ? format::CutExcerpt(footer, {}) : footer;
-  auto file = std::make_shared<SparseFile>(disk_, name, ++last_key_, std::move(excerpt), nullptr);
+  const int64_t key = ++last_key_;
+  auto file = std::make_shared<SparseFile>(disk_, segments_.Place(name, key, footer->file_size()),
+                                           name, key, std::move(excerpt), nullptr);
   {
     const MutexLock lock(mutex_);
     if (const std::string* heat = evicted_heat_.Find(name)) file->RestoreHeat(*heat);
@@ -224,9 +249,10 @@ Status FileSet::RemoveIfStray(const std::string& entry) {
   // We did not make it, so it is not ours to remove.
   if (!name) return {};
   const MutexLock loading(LoadMutex(*name));
-  if (const SparseFilePtr file = Peek(*name)) return {};
+  // A file that lies in a segment now may have had one of its own before a crash.
+  if (const SparseFilePtr file = Peek(*name); file && !file->in_segment()) return {};
   LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(*name));
-  if (row) return {};
+  if (row && !row->window) return {};
   LACUNA_TRY(presence_.Settle());
   return disk_.file_system.Remove(disk_.folder / entry);
 }

@@ -20,6 +20,7 @@
 #include "format/footer.h"
 #include "mirror/store/pinned_copy.h"
 #include "mirror/store/presence.h"
+#include "mirror/store/segment_set.h"
 #include "mirror/store/sparse_file.h"
 
 namespace lacuna::mirror {
@@ -27,7 +28,7 @@ namespace lacuna::mirror {
 // Thread-safe. There is never more than one SparseFile for a name.
 class FileSet {
  public:
-  FileSet(Disk& disk, Presence& presence, uint64_t cache_bytes);
+  FileSet(Disk& disk, Presence& presence, SegmentSet& segments, uint64_t cache_bytes);
 
   // Null if the file is not in memory.
   SparseFilePtr Peek(const FileName& name);
@@ -76,8 +77,10 @@ class FileSet {
   };
 
   Mutex& LoadMutex(const FileName& name);
-  Result<format::FooterPtr> ReadFooter(const FileName& name, uint64_t file_size,
+  Result<format::FooterPtr> ReadFooter(const Location& start, const Digest& id, uint64_t file_size,
                                        uint64_t footer_size);
+  std::unique_ptr<FileBytes> BytesOf(const FileRow& row) const;
+  SparseFilePtr FromRow(const FileRow& row, format::FooterPtr excerpt) const;
   SparseFilePtr FromStoredExcerpt(const FileRow& row) const;
   bool EndsInMark(const FileRow& row) const;
   void Remember(const format::FooterPtr& whole);
@@ -91,6 +94,7 @@ class FileSet {
 
   Disk& disk_;
   Presence& presence_;
+  SegmentSet& segments_;
   const uint64_t cache_bytes_;  // for the files, without whole_footers_
   std::atomic<int64_t> last_key_;
   // Held from looking a name up to inserting its file.

@@ -8,12 +8,21 @@
 
 #include "base/bytes.h"
 #include "format/excerpt.h"
-#include "mirror/store/descriptor_cache.h"
+#include "mirror/store/segment.h"
+#include "mirror/store/sparse_file.h"
 
 namespace lacuna::mirror {
 namespace {
 
-enum class Kind : uint8_t { kPage = 1, kMarkedFile = 2, kFileWithFooter = 3, kNumberedRoot = 4 };
+enum class Kind : uint8_t {
+  kPage = 1,
+  kMarkedFile = 2,
+  kFileWithFooter = 3,
+  kNumberedRoot = 4,
+  // These two have the window, as a string, before the excerpt.
+  kMarkedFileInSegment = 5,
+  kFileWithFooterInSegment = 6
+};
 
 constexpr uint64_t kHeadBytes = 12;
 constexpr uint64_t kCheckPieceBytes = uint64_t{1} << 20U;
@@ -126,9 +135,15 @@ class Walk {
     if (!row) return unheld;
     const Result<format::FooterPtr> excerpt = format::ParseExcerpt(row->excerpt, name.id);
     if (!excerpt.ok()) return unheld;
-    const Kind kind =
-        row->footer_size == (*excerpt)->size() ? Kind::kFileWithFooter : Kind::kMarkedFile;
-    if (emitted_.insert(name).second) LACUNA_TRY(Emit(kind, name, row->excerpt));
+    const bool has_footer = row->footer_size == (*excerpt)->size();
+    Kind kind = has_footer ? Kind::kFileWithFooter : Kind::kMarkedFile;
+    ByteWriter bytes;
+    if (row->window) {
+      kind = has_footer ? Kind::kFileWithFooterInSegment : Kind::kMarkedFileInSegment;
+      bytes.String(row->window->Encode(name.id));
+    }
+    bytes.Raw(row->excerpt);
+    if (emitted_.insert(name).second) LACUNA_TRY(Emit(kind, name, bytes.view()));
     for (const uint32_t index : PinnedChunks(**excerpt, pins_)) {
       if (!row->Holds(index)) unheld.push_back((*excerpt)->chunk(index).sha256);
     }
@@ -142,12 +157,12 @@ class Walk {
   std::set<FileName> emitted_;  // files
 };
 
-bool IsSound(const File& file, const format::Chunk& chunk) {
+bool IsSound(const File& file, uint64_t start, const format::Chunk& chunk) {
   FastHashStream hash;
   std::string buffer;
   for (uint64_t done = 0; done < chunk.length; done += buffer.size()) {
     buffer.resize(std::min(chunk.length - done, kCheckPieceBytes));
-    if (!file.Read(chunk.offset + done, buffer).ok()) return false;
+    if (!file.Read(start + chunk.offset + done, buffer).ok()) return false;
     hash.Update(buffer);
   }
   return hash.Finish() == chunk.xxh3;
@@ -169,22 +184,41 @@ void ForgetUndescribedChunks(const format::Footer& excerpt, FileRow& row) {
   }
 }
 
+// Whether the window ends in the file's footer or mark. Otherwise the file has left it since the
+// copy was saved.
+bool EndsAsItsFile(const File& segment, const Window& window, const format::Footer& excerpt,
+                   bool has_footer) {
+  const std::string mark = MarkOf(excerpt.id()).substr(0, excerpt.size());
+  const uint64_t length = has_footer ? excerpt.size() : mark.size();
+  const std::string end =
+      OrEmpty(segment.ReadString(window.offset + excerpt.file_size() - length, length));
+  return has_footer ? Sha256(end) == excerpt.id() : end == mark;
+}
+
 // Adds the pinned chunks that the file has to its row, which may be new, or older than the copy.
-// `file` is null if it is gone.
-void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, const PinStore& pins,
-             Update& update) {
-  const FileInfo info = file != nullptr ? OrEmpty(file->Stat()) : FileInfo();
-  const format::FooterPtr known = OrEmpty(format::ParseExcerpt(row.excerpt, row.name.id));
+// `file` is the row's own file or its segment, and null if that is gone.
+void MendRow(FileRow row, bool copy_has_footer, format::FooterPtr excerpt, File* file,
+             const PinStore& pins, Update& update) {
+  FileInfo info = file != nullptr ? OrEmpty(file->Stat()) : FileInfo();
+  const uint64_t start = row.window ? row.window->offset : 0;
+  if (row.window) {
+    // Loading the file counts its blocks exactly.
+    info = {.size = std::min(excerpt->file_size(), info.size - std::min(info.size, start)),
+            .allocated_bytes = WindowBytesOf(excerpt->file_size())};
+  }
+  const format::FooterPtr known =
+      row.lost_window ? nullptr : OrEmpty(format::ParseExcerpt(row.excerpt, row.name.id));
   if (known) excerpt = format::JoinExcerpts(known, excerpt);
   const auto may_be_there = [&](uint32_t index) {
     const format::ByteRange range = excerpt->chunk_range(index);
     // A chunk that has moved away costs no more than a look at its first blocks.
-    const std::string start =
+    const std::string first =
         file == nullptr || row.Holds(index)
             ? ""
-            : OrEmpty(file->ReadString(range.offset, std::min(range.length, 3 * kBlockBytes)));
-    return start.find_first_not_of('\0') != std::string::npos &&
-           (!start.ends_with(std::string(kBlockBytes, '\0')) ||
+            : OrEmpty(
+                  file->ReadString(start + range.offset, std::min(range.length, 3 * kBlockBytes)));
+    return first.find_first_not_of('\0') != std::string::npos &&
+           (!first.ends_with(std::string(kBlockBytes, '\0')) ||
             info.allocated_bytes > row.allocated_bytes);
   };
   if (known && std::ranges::none_of(PinnedChunks(*excerpt, pins), may_be_there)) return;
@@ -197,8 +231,7 @@ void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, cons
   // Bytes that a fill has only written read back too.
   const bool is_there = file != nullptr && info.size == excerpt->file_size() && file->Sync().ok();
   const bool is_new = row.file_size == 0;
-  const bool has_footer =
-      is_new ? is_there && kind == Kind::kFileWithFooter : row.footer_size == excerpt->size();
+  const bool has_footer = is_new ? is_there && copy_has_footer : row.footer_size == excerpt->size();
   row.excerpt = excerpt->excerpt_bytes();
   row.file_size = excerpt->file_size();
   row.footer_size =
@@ -210,7 +243,7 @@ void MendRow(FileRow row, Kind kind, format::FooterPtr excerpt, File* file, cons
   row.map.resize((excerpt->chunk_count() + 7) / 8);
   for (const uint32_t index : PinnedChunks(*excerpt, pins)) {
     const format::Chunk chunk = excerpt->chunk(index);
-    if (!is_there || row.Holds(index) || !IsSound(*file, chunk)) continue;
+    if (!is_there || row.Holds(index) || !IsSound(*file, start, chunk)) continue;
     Hold(row, index, chunk.length);
     update.places.push_back({chunk.sha256.Prefix(), row.key, index, true});
   }
@@ -321,20 +354,33 @@ Status PinnedCopy::ReadBack(const KeySource& key_for) {
     ByteReader in(body);
     const auto kind = static_cast<Kind>(in.U8());
     const FileName name{std::string(in.String()), in.Hash()};
-    const std::string bytes(in.rest());
     if (kind == Kind::kPage || kind == Kind::kNumberedRoot) {
+      const std::string bytes(in.rest());
       LACUNA_ASSIGN(const std::optional<std::string> stored, presence_.FindPage(name));
       if (!Keeps(name.id) || stored == bytes) continue;
       const uint64_t number = kind == Kind::kPage ? 0 : OrEmpty(format::Root::Parse(bytes)).number;
       update.pages.push_back({.name = name, .number = number, .bytes = bytes});
     } else if (const std::optional<int64_t> key = key_for(name)) {
-      LACUNA_ASSIGN(const std::optional<FileRow> row, presence_.FindFile(name));
-      const auto sparse =
-          OrEmpty(file_system_.Open(sparse_folder_ / name.ToString(), OpenMode::kWrite));
-      if (format::FooterPtr excerpt = OrEmpty(format::ParseExcerpt(bytes, name.id))) {
-        MendRow(row.value_or(FileRow{.key = *key, .name = name}), kind, std::move(excerpt),
-                sparse.get(), pins_, update);
+      const bool has_footer =
+          kind == Kind::kFileWithFooter || kind == Kind::kFileWithFooterInSegment;
+      const std::optional<Window> window =
+          kind >= Kind::kMarkedFileInSegment ? Window::Decode(in.String(), name.id) : std::nullopt;
+      format::FooterPtr excerpt = OrEmpty(format::ParseExcerpt(std::string(in.rest()), name.id));
+      if (!excerpt) continue;
+      LACUNA_ASSIGN(const std::optional<FileRow> stored, presence_.FindFile(name));
+      FileRow row = stored.value_or(FileRow{.key = *key, .name = name});
+      const auto open = [&](const std::optional<Window>& at) {
+        const std::string entry =
+            at ? SegmentName{name.table, at->segment}.ToString() : name.ToString();
+        return OrEmpty(file_system_.Open(sparse_folder_ / entry, OpenMode::kWrite));
+      };
+      if (window && !row.window && (row.lost_window || row.excerpt.empty())) {
+        const auto segment = open(window);
+        if (segment && EndsAsItsFile(*segment, *window, *excerpt, has_footer)) row.window = window;
       }
+      if (row.lost_window && !row.window) continue;
+      const auto file = open(row.window);
+      MendRow(std::move(row), has_footer, std::move(excerpt), file.get(), pins_, update);
     }
   }
   if (update.empty()) return {};

@@ -18,7 +18,8 @@ constexpr uint64_t kDatabasePageBytes = 4096;
 constexpr size_t kRecentPlacesMax = size_t{1} << 17U;
 constexpr double kClockStepsPerHalfLife = 1e9;
 constexpr std::string_view kFileColumns =
-    "key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, held_bytes, "
+    "files.key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, "
+    "held_bytes, "
     "allocated_bytes, loose, retired, coldest";
 
 FileRow ToFileRow(const SqlRow& row) {
@@ -37,6 +38,11 @@ FileRow ToFileRow(const SqlRow& row) {
   return file;
 }
 
+void ReadWindow(std::string_view stored, FileRow& file) {
+  if (file.file_size <= kWindowBytesMax) file.window = Window::Decode(stored, file.name.id);
+  file.lost_window = !stored.empty() && !file.window;
+}
+
 Result<uint64_t> QueryNumber(Database& database, std::string_view sql) {
   uint64_t number = 0;
   LACUNA_TRY(database.Query(sql, [&](const SqlRow& row) { number = row.Uint(0); }));
@@ -47,8 +53,8 @@ Status RemoveFile(Database& database, int64_t key) {
   return database.Run("DELETE FROM files WHERE key = ?", key);
 }
 
-// A file's excerpt is the row of `maps` with the negative of its key. It outlasts the replacement
-// of the file's own rows, which is far more frequent.
+// A file's excerpt and window are the row of `maps` with the negative of its key. It outlasts the
+// replacement of the file's own rows, which is far more frequent.
 Status RemoveWithExcerpt(Database& database, int64_t key) {
   LACUNA_TRY(RemoveFile(database, key));
   return database.Run("DELETE FROM maps WHERE key = -?", key);
@@ -78,7 +84,8 @@ Status WriteFile(Database& database, const FileRow& file) {
   LACUNA_TRY(
       database.Run("INSERT OR REPLACE INTO maps VALUES (?, ?, ?)", file.key, file.map, file.heat));
   if (file.excerpt.empty()) return {};
-  return database.Run("INSERT OR REPLACE INTO maps VALUES (-?, ?, NULL)", file.key, file.excerpt);
+  return database.Run("INSERT OR REPLACE INTO maps VALUES (-?, ?, nullif(?, x''))", file.key,
+                      file.excerpt, file.window ? file.window->Encode(file.name.id) : "");
 }
 
 Status WritePage(Database& database, const PageRow& page) {
@@ -139,8 +146,14 @@ Status Presence::ConnectLocked() {
     const MutexLock lock(totals_mutex_);
     tables_.reset();
   }
-  LACUNA_ASSIGN(database_, Database::Open(file_system_, path_, kPresenceFormatVersion,
-                                          kPresenceSchema, Database::Readers::kAllowed));
+  const auto open = [&](int format) {
+    return Database::Open(file_system_, path_, format, kPresenceSchema,
+                          Database::Readers::kAllowed);
+  };
+  Result<std::unique_ptr<Database>> opened = open(kPresenceFormatVersion);
+  has_segments_format_ = !opened.ok() && opened.error().code == Code::kInvalid;
+  if (has_segments_format_) opened = open(kPresenceFormatWithSegments);
+  LACUNA_ASSIGN(database_, std::move(opened));
   LACUNA_ASSIGN(reader_, Database::OpenReader(file_system_, path_));
   LACUNA_TRY(LoadPlaceLog(*database_));
   return Measure(*database_);
@@ -254,7 +267,14 @@ Status Presence::Write(const Update& update) {
   if (!update.places.empty() && recent_places_.size() > kRecentPlacesMax) {
     std::ignore = IndexPlaces();
   }
+  bool raises_format = false;
   const auto write = [&](Database& database) -> Status {
+    raises_format = !has_segments_format_ &&
+                    std::ranges::any_of(
+                        update.files, [](const FileRow& file) { return file.window.has_value(); });
+    if (raises_format)
+      LACUNA_TRY(
+          database.Run(std::format("PRAGMA user_version = {}", kPresenceFormatWithSegments)));
     for (const int64_t key : update.removed_files) LACUNA_TRY(RemoveWithExcerpt(database, key));
     for (const FileRow& file : update.files) LACUNA_TRY(WriteFile(database, file));
     for (const PageRow& page : update.pages) LACUNA_TRY(WritePage(database, page));
@@ -265,15 +285,18 @@ Status Presence::Write(const Update& update) {
   };
   const bool keeps =
       update.removed_files.empty() && std::ranges::all_of(update.places, &PlaceChange::held);
-  return Transact(write, keeps ? Effect::kKeeps : Effect::kRemoves);
+  LACUNA_TRY(Transact(write, keeps ? Effect::kKeeps : Effect::kRemoves));
+  if (raises_format) has_segments_format_ = true;
+  return {};
 }
 
 Status Presence::Settle() { return in_doubt_ ? Write({}) : Status(); }
 
 Result<std::optional<FileRow>> Presence::FindFile(const FileName& name) {
   static const std::string kSql = std::format(
-      "SELECT {}, map, heat, (SELECT map FROM maps AS other WHERE other.key = -files.key) "
-      "FROM files LEFT JOIN maps USING (key) WHERE table_name = ? AND id = ?",
+      "SELECT {}, own.map, own.heat, fixed.map, fixed.heat FROM files "
+      "LEFT JOIN maps AS own ON own.key = files.key "
+      "LEFT JOIN maps AS fixed ON fixed.key = -files.key WHERE table_name = ? AND id = ?",
       kFileColumns);
   std::optional<FileRow> file;
   const auto on_row = [&](const SqlRow& row) {
@@ -281,6 +304,7 @@ Result<std::optional<FileRow>> Presence::FindFile(const FileName& name) {
     file->map = row.Bytes(13);
     file->heat = row.Bytes(14);
     file->excerpt = row.Bytes(15);
+    ReadWindow(row.Bytes(16), *file);
   };
   LACUNA_TRY(
       Read([&](Database& database) { return database.Query(kSql, on_row, name.table, name.id); }));
@@ -312,6 +336,36 @@ Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
   };
   LACUNA_TRY(Read([&](Database& database) { return database.Query(kSql, on_row, table); }));
   return files;
+}
+
+Result<std::vector<FileRow>> Presence::ListWindows(std::optional<uint64_t> segment) {
+  static const std::string kSql = std::format(
+      "SELECT {}, heat FROM by_segment CROSS JOIN files ON files.key = by_segment.key "
+      "CROSS JOIN maps ON maps.key = -files.key",
+      kFileColumns);
+  std::vector<FileRow> files;
+  const auto on_row = [&](const SqlRow& row) {
+    ReadWindow(row.Bytes(13), files.emplace_back(ToFileRow(row)));
+  };
+  LACUNA_TRY(TakeCensus());
+  LACUNA_TRY(Use([&](Database& database) {
+    return segment ? database.Query(kSql + " WHERE segment = ?", on_row,
+                                    Window::EncodeSegment(*segment))
+                   : database.Query(kSql, on_row);
+  }));
+  return files;
+}
+
+Result<bool> Presence::HasBytesInSegment(uint64_t segment) {
+  bool found = false;
+  LACUNA_TRY(TakeCensus());
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT 1 FROM by_segment CROSS JOIN files USING (key) "
+        "WHERE segment = ? AND (held_chunks > 0 OR allocated_bytes > 0) LIMIT 1",
+        [&](const SqlRow&) { found = true; }, Window::EncodeSegment(segment));
+  }));
+  return found;
 }
 
 Result<std::vector<std::string>> Presence::ListTableNames() {

@@ -19,6 +19,7 @@
 #include "mirror/store/heat.h"
 #include "mirror/store/pin_set.h"
 #include "mirror/store/recent_places.h"
+#include "mirror/store/window.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -52,7 +53,11 @@ struct FileRow {
   std::string heat;
   // Of its footer, unchecked. Empty if none is stored, or in an Update to keep the stored one.
   std::string excerpt;
+  // Unless it has a file of its own. It is stored with the excerpt, and never changes.
+  std::optional<Window> window;
+  bool lost_window = false;  // It has one, whose record is damaged.
 
+  bool HasBytes() const { return held.chunks > 0 || allocated_bytes > 0; }
   bool Holds(size_t index) const {
     return index / 8 < map.size() && ((static_cast<uint8_t>(map[index / 8]) >> (index % 8)) & 1U);
   }
@@ -131,7 +136,7 @@ class Presence {
   Status SettleRemovals() { return removal_in_doubt_ ? Settle() : Status(); }
 
   Result<std::optional<FileRow>> FindFile(const FileName& name);
-  // Rows without `map`, `heat` and `excerpt`, in order of key. An empty table means all.
+  // Rows without `map`, `heat`, `excerpt` and `window`, in order of key. An empty table means all.
   Result<std::vector<FileRow>> ListFiles(const std::string& table = {}, int64_t after_key = 0);
   // The rows of the table that have a chunk held, without `heat` and `excerpt`, in order of key.
   Result<std::vector<FileRow>> ListMaps(const std::string& table);
@@ -141,6 +146,10 @@ class Presence {
   // In order of name.
   Result<std::vector<TableUsage>> ListTables(const std::string& after = {},
                                              size_t count_max = INT64_MAX);
+  // The rows that have a window in that segment, or in any. They have no `map`, `heat` or
+  // `excerpt`. These two take the census.
+  Result<std::vector<FileRow>> ListWindows(std::optional<uint64_t> segment = {});
+  Result<bool> HasBytesInSegment(uint64_t segment);
   bool MayHaveFilesOf(const std::string& table) const;
   // The tables that have a file or a root.
   Result<std::vector<std::string>> ListTableNames();
@@ -223,6 +232,7 @@ class Presence {
   std::atomic<uint64_t> rebuilds_ = 0;
   mutable Mutex totals_mutex_;
   Totals totals_ LACUNA_GUARDED_BY(totals_mutex_);
+  std::atomic<bool> has_segments_format_ = false;
   bool has_census_ = false;  // Used only under mutex_.
   std::optional<std::map<std::string, TableUsage>> tables_ LACUNA_GUARDED_BY(totals_mutex_);
 };

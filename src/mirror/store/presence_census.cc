@@ -1,6 +1,6 @@
 // What is derived from the rows of files, so that no everyday call reads them all: each table's
-// totals, and the files in the order of eviction. It is only in memory. One pass over the rows
-// makes it, and each write then keeps it true.
+// totals, each segment's files, and the files in the order of eviction. It is only in memory. One
+// pass over the rows makes it, and each write then keeps it true.
 #include <array>
 #include <utility>
 
@@ -20,6 +20,19 @@ constexpr std::array kCensusSchema = {
     "CREATE INDEX temp.recounted ON by_table (table_name) WHERE recounted",
     "INSERT INTO by_table SELECT table_name, sum(held_chunks), sum(held_bytes), count(*), "
     "sum(footer_size), 1 FROM files GROUP BY table_name",
+    // A window's record begins with its segment. Only small files have one, and the others'
+    // excerpts would take long to read.
+    "CREATE TEMP TABLE by_segment (segment BLOB, key INTEGER, PRIMARY KEY (segment, key)) "
+    "WITHOUT ROWID",
+    "INSERT INTO by_segment SELECT substr(heat, 1, 8), files.key FROM files "
+    "CROSS JOIN maps ON maps.key = -files.key WHERE file_size <= 1048576 AND length(heat) > 0",
+    R"sql(CREATE TEMP TRIGGER placed AFTER INSERT ON main.maps
+    WHEN new.key < 0 AND length(new.heat) > 0 BEGIN
+      INSERT OR IGNORE INTO by_segment VALUES (substr(new.heat, 1, 8), -new.key);
+    END)sql",
+    R"sql(CREATE TEMP TRIGGER unplaced AFTER DELETE ON main.maps WHEN old.key < 0 BEGIN
+      DELETE FROM by_segment WHERE segment = substr(old.heat, 1, 8) AND key = -old.key;
+    END)sql",
     R"sql(CREATE TEMP TRIGGER counted AFTER INSERT ON main.files BEGIN
       INSERT INTO by_heat VALUES (new.coldest, new.key);
       INSERT OR IGNORE INTO by_table VALUES (new.table_name, 0, 0, 0, 0, 1);
@@ -39,6 +52,8 @@ constexpr std::array kCensusSchema = {
     WHEN new.coldest != old.coldest BEGIN
       UPDATE by_heat SET coldest = new.coldest WHERE coldest = old.coldest AND key = old.key;
     END)sql"};
+
+static_assert(kWindowBytesMax == 1048576);
 
 TableUsage ToUsage(const SqlRow& row) {
   return {std::string(row.Bytes(0)), {row.Uint(1), row.Uint(2)}, row.Uint(3), row.Uint(4)};

@@ -5,6 +5,9 @@
 namespace lacuna::mirror {
 
 inline constexpr int kPresenceFormatVersion = 1;
+// With the same tables, from the first row that has a window on. A release that knows no segments
+// would take their files for lost, pinned or not.
+inline constexpr int kPresenceFormatWithSegments = 2;
 
 // Triggers keep the totals, so that starting up reads one row however much is held.
 inline constexpr const char* kPresenceSchema = R"sql(

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -65,11 +66,18 @@ Status Recorder::SyncData(const Batch& batch) {
   for (SparseFile* file : written) file->StartSync();
   // All are synced even after a failure, so that one retry learns of everything that was lost.
   std::vector<Status> outcomes(written.size());
-  LACUNA_TRY(ParallelFor(written.size(), threads_max_, [&](size_t i) {
-    outcomes[i] = written[i]->WriteFooter();
-    if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
-    return Status();
-  }));
+  // A segment's first file syncs it for all, so each gets its footer before that.
+  std::set<std::string> on_disk;
+  for (size_t i = 0; i < written.size(); ++i) {
+    on_disk.insert(written[i]->location().file_name);
+    if (written[i]->in_segment()) outcomes[i] = written[i]->WriteFooter();
+  }
+  LACUNA_TRY(ParallelFor(written.size(), std::clamp<size_t>(on_disk.size(), 1, threads_max_),
+                         [&](size_t i) {
+                           if (outcomes[i].ok()) outcomes[i] = written[i]->WriteFooter();
+                           if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
+                           return Status();
+                         }));
   for (const Status& outcome : outcomes) LACUNA_TRY(outcome);
   return {};
 }

@@ -28,14 +28,14 @@ void Charge(std::atomic<int64_t>& total, int64_t& charged, uint64_t now) {
 
 std::string MarkOf(const Digest& id) { return std::string(id.view()).append(kMarkTag); }
 
-SparseFile::SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr excerpt,
-                       const FileRow* row, std::optional<FileInfo> found)
+SparseFile::SparseFile(Disk& disk, std::unique_ptr<FileBytes> bytes, FileName name, int64_t key,
+                       format::FooterPtr excerpt, const FileRow* row, std::optional<FileInfo> found)
     : disk_(disk),
       name_(std::move(name)),
       key_(key),
       footer_slot_(excerpt->chunk_count()),
       footer_range_{excerpt->footer_offset(), excerpt->size()},
-      file_(disk.descriptors, disk.folder / name_.ToString()),
+      file_(std::move(bytes)),
       excerpt_(std::move(excerpt)) {
   if (row != nullptr) Load(*row, found);
   const MutexLock lock(mutex_);
@@ -152,7 +152,7 @@ void SparseFile::Reserve(std::span<const uint32_t> indexes) {
 
 void SparseFile::MeasureLocked() {
   const bool absent = marked_ && !ended_ && !dirty_holes_;
-  const Result<FileInfo> info = absent ? FileInfo() : disk_.file_system.Stat(file_.path());
+  const Result<FileInfo> info = absent ? FileInfo() : file_->Stat();
   if (!info.ok() && info.error().code != Code::kNotFound) return;
   allocated_bytes_ = info.ok() ? info->allocated_bytes : 0;
   for (Slot& slot : std::views::values(slots_)) {
@@ -194,7 +194,7 @@ Status SparseFile::WriteFooter() {
   if (Readable(footer_slot())) return {};
   const format::FooterPtr whole = WholeFooter();
   if (whole) Offer(whole);
-  Status status = file_.Remove();
+  Status status = file_->Remove();
   if (status.ok() && whole) status = WriteEnd(whole->bytes());
   const MutexLock lock(mutex_);
   marked_ = !whole;
@@ -207,12 +207,12 @@ Status SparseFile::WriteFooter() {
 }
 
 Status SparseFile::WriteEnd(std::string_view end) {
-  Status made = file_.Create();
+  Status made = file_->Create();
   if (!made.ok() && made.error().code == Code::kNotFound) {
     LACUNA_TRY(disk_.file_system.MakeDirectories(disk_.folder));
-    made = file_.Create();
+    made = file_->Create();
   }
-  return made.ok() ? file_.Write(footer_range_.end() - end.size(), end) : made;
+  return made.ok() ? file_->Write(footer_range_.end() - end.size(), end) : made;
 }
 
 Status SparseFile::WriteMark() {
@@ -255,7 +255,7 @@ Status SparseFile::Write(const format::VerifiedChunk& chunk) {
     }
     const uint64_t discards_before = discards_;
     lock.unlock();
-    Status status = file_.Write(chunk.chunk().offset, chunk.bytes());
+    Status status = file_->Write(chunk.chunk().offset, chunk.bytes());
     lock.lock();
     leftovers_since_ = Clock::now();
     if (!status.ok() || discards_ != discards_before) {
@@ -276,7 +276,7 @@ Status SparseFile::Read(uint32_t index, std::span<char> buffer, uint64_t skipped
   MutexLock lock(mutex_);
   const uint64_t offset = RangeLocked(index).offset;
   lock.unlock();
-  return file_.Read(offset + skipped_bytes, buffer);
+  return file_->Read(offset + skipped_bytes, buffer);
 }
 
 Status SparseFile::Sync() {
@@ -285,7 +285,7 @@ Status SparseFile::Sync() {
   // What is written from here on may miss this sync, so it waits for the next.
   ReplaceLocked(State::kWritten, State::kSyncing);
   lock.unlock();
-  Status status = file_.Sync();
+  Status status = file_->Sync();
   lock.lock();
   if (status.ok()) {
     ReplaceLocked(State::kSyncing, State::kDurable);
@@ -330,6 +330,11 @@ void SparseFile::DropUnclaimed() {
   }
 }
 
+void SparseFile::DoubtHoles() {
+  const MutexLock lock(mutex_);
+  dirty_holes_ = true;
+}
+
 Status SparseFile::PunchHoles() {
   const std::scoped_lock layout(layout_mutex_);
   std::vector<format::ByteRange> kept;
@@ -346,15 +351,15 @@ Status SparseFile::PunchHoles() {
   if (kept.empty()) {
     // A worker may have the file open, and would keep its blocks for as long as its query runs.
     // The file goes even if this fails, as it can on a full disk.
-    std::ignore = file_.PunchHole(0, RoundUp(footer_range_.end()));
-    status = file_.Remove();
+    std::ignore = file_->PunchHole(0, RoundUp(footer_range_.end()));
+    status = file_->Remove();
   }
   uint64_t free_from = 0;
   for (const format::ByteRange& range : kept) {
     // Only whole blocks: zeroing part of one would free nothing, and rewrite a neighbour's bytes.
     const uint64_t free_to = RoundDown(range.offset);
     if (status.ok() && free_from < free_to)
-      status = file_.PunchHole(free_from, free_to - free_from);
+      status = file_->PunchHole(free_from, free_to - free_from);
     free_from = RoundUp(range.end());
   }
   const MutexLock lock(mutex_);
@@ -366,7 +371,7 @@ Status SparseFile::PunchHoles() {
 
 bool SparseFile::SizeIntact() const {
   const auto intact = [this] {
-    const Result<FileInfo> info = disk_.file_system.Stat(file_.path());
+    const Result<FileInfo> info = file_->Stat();
     return info.ok() ? info->size == footer_range_.end() : info.error().code != Code::kNotFound;
   };
   if (intact()) return true;
@@ -378,14 +383,14 @@ bool SparseFile::SizeIntact() const {
 Result<bool> SparseFile::FooterIntact() {
   const std::shared_lock no_removal(layout_mutex_);
   if (!SizeIntact()) return false;
-  file_.Reopen();
+  file_->Reopen();
   MutexLock lock(mutex_);
   if (marked_ && !ended_) return true;
   const bool marked = MarkedLocked();
   const format::ByteRange range = RangeLocked(footer_slot_);
   lock.unlock();
   std::string bytes(range.length, '\0');
-  const Status read = file_.Read(range.offset, bytes);
+  const Status read = file_->Read(range.offset, bytes);
   // It may have a bad sector there, or have been deleted just now.
   if (!read.ok() && (read.error().code == Code::kCorrupt || !SizeIntact())) return false;
   LACUNA_TRY(read);

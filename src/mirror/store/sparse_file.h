@@ -17,6 +17,7 @@
 #include "format/footer.h"
 #include "mirror/store/ask_log.h"
 #include "mirror/store/descriptor_cache.h"
+#include "mirror/store/file_bytes.h"
 #include "mirror/store/heat.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/standing_claims.h"
@@ -68,6 +69,9 @@ std::string MarkOf(const Digest& id);
 
 // A slot is a chunk, or the footer, which comes after the last chunk. Thread-safe.
 //
+// Its bytes lie at their source offsets, in a file of its own or in a window of a segment. Below,
+// "the file" means either.
+//
 // Its memory follows the columns that are used. It has an excerpt of the footer, which only grows
 // while anyone has the file, and covers every chunk that is claimed or readable. It keeps the whole
 // footer until that is held.
@@ -79,14 +83,17 @@ class SparseFile {
  public:
   // With no `row`, nothing of it is on disk yet. `excerpt` covers the chunks that the row holds.
   // `found` spares it a look at the file.
-  SparseFile(Disk& disk, FileName name, int64_t key, format::FooterPtr excerpt, const FileRow* row,
-             std::optional<FileInfo> found = {});
+  SparseFile(Disk& disk, std::unique_ptr<FileBytes> bytes, FileName name, int64_t key,
+             format::FooterPtr excerpt, const FileRow* row, std::optional<FileInfo> found = {});
   SparseFile(const SparseFile&) = delete;
   SparseFile& operator=(const SparseFile&) = delete;
   ~SparseFile();
 
   const FileName& name() const { return name_; }
   int64_t key() const { return key_; }
+  // Where the source file's first byte lies.
+  Location location() const { return file_->location(); }
+  bool in_segment() const { return file_->window().has_value(); }
   // The excerpt.
   format::FooterPtr footer() const;
   uint32_t footer_slot() const { return footer_slot_; }
@@ -126,7 +133,7 @@ class SparseFile {
   Status Read(uint32_t index, std::span<char> buffer, uint64_t skipped_bytes = 0);
   // Makes all that is written durable. A failure turns what was not yet durable into holes.
   Status Sync();
-  void StartSync() { file_.StartSync(); }
+  void StartSync() { file_->StartSync(); }
 
   // The two halves of a transaction, which the caller runs one at a time. Stage adds to `update`,
   // and fails if something to hold is not durable. Finish must follow it either way.
@@ -140,6 +147,8 @@ class SparseFile {
   // The two halves of freeing space. Between them the caller settles the database.
   void DropUnclaimed();
   Status PunchHoles();
+  // Has the next PunchHoles free whatever a crash may have left in its holes.
+  void DoubtHoles();
 
   // Whether the file at its path has this footer, or its mark. Fails only if that can't be told.
   Result<bool> FooterIntact();
@@ -237,7 +246,7 @@ class SparseFile {
   const int64_t key_;
   const uint32_t footer_slot_;
   const format::ByteRange footer_range_;
-  CachedFile file_;
+  const std::unique_ptr<FileBytes> file_;
   std::atomic<uint64_t> asked_ = 0;
 
   Mutex sync_mutex_;

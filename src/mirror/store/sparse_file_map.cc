@@ -56,7 +56,14 @@ void SparseFile::Load(const FileRow& row, std::optional<FileInfo> found) {
   retired_ = row.retired;
   recorded_bytes_ = allocated_bytes_ = row.allocated_bytes;
   has_row_ = ended_ = true;
-  if (found) {
+  if (!marked_ || HasChunksLocked()) {
+    for (const auto& [index, slot] : slots_) {
+      if (slot.state != State::kHeld) continue;
+      const format::ByteRange range = RangeLocked(index);
+      file_->NoteStored(range.offset, range.length);
+    }
+  }
+  if (found && !in_segment()) {
     allocated_bytes_ = found->allocated_bytes;
   } else {
     MeasureLocked();
@@ -77,6 +84,7 @@ FileRow SparseFile::RowLocked() const {
   if (marked_) row.footer_size = std::min(excerpt_->excerpt_bytes().size(), row.footer_size - 1);
   row.row_groups = excerpt_->row_group_count();
   row.leaves = excerpt_->leaf_count();
+  row.window = file_->window();
   row.allocated_bytes = allocated_bytes_;
   row.loose = dirty_holes_;
   row.retired = retired_;
@@ -235,7 +243,7 @@ Status SparseFile::Stage(const MapChange& change, Update& update) {
     excerpt_stale_ = true;
     staged_bytes_ = 0;
   }
-  staged_name_ = new_name_ && !(marked_ ? change.hold : hold).empty();
+  staged_name_ = new_name_ && !in_segment() && !(marked_ ? change.hold : hold).empty();
   update.new_names = update.new_names || staged_name_;
   return {};
 }

@@ -22,15 +22,19 @@ constexpr Duration kHeatSaveInterval = std::chrono::seconds(30);
 constexpr uint64_t kUnusedVersionsMax = 64;
 // Or for this many turns of tidying, if that is longer. A live table has 64 versions in a second.
 constexpr int kUnusedTidiesMax = 30;
+// A block of ext4's tree of extents has up to 340, and a window has a few.
+constexpr uint64_t kWindowsPerIndexBlock = 24;
 
 }  // namespace
 
 Janitor::Janitor(const Options& options, Disk& disk, Presence& presence, PinnedCopy& pinned,
-                 FileSet& files, PageStore& pages, Recorder& recorder, Budget& budget)
+                 SegmentSet& segments, FileSet& files, PageStore& pages, Recorder& recorder,
+                 Budget& budget)
     : options_(options),
       disk_(disk),
       presence_(presence),
       pinned_(pinned),
+      segments_(segments),
       files_(files),
       pages_(pages),
       recorder_(recorder),
@@ -47,6 +51,7 @@ Janitor::~Janitor() {
   const std::vector<SparseFilePtr> active = files_.Active();
   Status status = recorder_.Reclaim(active);
   if (status.ok()) status = recorder_.Save(active, Recorder::Heat::kSave);
+  if (status.ok()) status = segments_.RemoveEmptied();
   if (status.ok()) status = pinned_.SaveIfDue(std::bind_front(&Budget::MakeRoomForPins, &budget_));
   if (!status.ok()) spdlog::warn("closing the mirror: {}", status.error().message);
 }
@@ -113,6 +118,7 @@ Status Janitor::Tidy(const std::stop_token& stop) {
       LACUNA_TRY(recorder_.Reclaim(active, std::max(Deadline(), After(-options_.leftover_wait))));
       LACUNA_TRY(recorder_.Save(active, save_heat ? Recorder::Heat::kSave : Recorder::Heat::kSkip));
     }
+    LACUNA_TRY(segments_.RemoveEmptied());
     ForgetUnused();
     files_.NoteRelease();
     recorder_.TrimCache();
@@ -144,10 +150,21 @@ Status Janitor::Scan() {
   if (!entries.ok() && entries.error().code != Code::kNotFound) return entries.error();
   std::unordered_set<std::string> strays;
   if (entries.ok()) strays.insert(entries->begin(), entries->end());
+  std::map<SegmentName, std::vector<FileRow>> segments;
+  for (const std::string& entry : strays) {
+    if (const std::optional<SegmentName> name = SegmentName::Parse(entry)) segments[*name];
+  }
+  std::unordered_set<int64_t> in_segments;
+  LACUNA_ASSIGN(std::vector<FileRow> with_windows, presence_.ListWindows());
+  for (FileRow& row : with_windows) {
+    if (!row.window) continue;
+    in_segments.insert(row.key);
+    segments[{row.name.table, row.window->segment}].push_back(std::move(row));
+  }
   for (const FileRow& row : rows) {
+    if (in_segments.contains(row.key)) continue;
     const std::string entry = row.name.ToString();
-    const bool needs_no_file = row.held.chunks == 0 && row.allocated_bytes == 0;
-    if (strays.erase(entry) == 0 && needs_no_file) continue;
+    if (strays.erase(entry) == 0 && !row.HasBytes()) continue;
     const Result<FileInfo> info = disk_.file_system.Stat(disk_.folder / entry);
     if (row.loose || !info.ok() || info->size != row.file_size ||
         info->allocated_bytes != row.allocated_bytes) {
@@ -155,13 +172,43 @@ Status Janitor::Scan() {
     }
   }
   for (const std::string& entry : strays) LACUNA_TRY(files_.RemoveIfStray(entry));
+  for (const auto& [name, windows] : segments) LACUNA_TRY(ScanSegment(name, windows));
   return {};
 }
 
-Status Janitor::Inspect(const FileName& name) {
+Status Janitor::ScanSegment(const SegmentName& name, std::span<const FileRow> rows) {
+  const auto stat = [&] {
+    const Result<FileInfo> info = disk_.file_system.Stat(disk_.folder / name.ToString());
+    return info.ok() ? *info : FileInfo();
+  };
+  const uint64_t size = stat().size;
+  uint64_t recorded_bytes = 0;
+  for (const FileRow& row : rows) {
+    if (!row.HasBytes()) continue;
+    if (row.loose || size < row.window.value_or(Window()).offset + row.file_size) {
+      LACUNA_TRY(Inspect(row.name));
+    } else {
+      recorded_bytes += row.allocated_bytes;
+    }
+  }
+  if (recorded_bytes > 0 && stat().allocated_bytes <= recorded_bytes) return {};
+  LACUNA_TRY(segments_.Sweep(name));
+  // What is left over now is the file system's own index of the segment, which the budget allows
+  // for, or else chunks of a fill that added to some windows and never committed.
+  const uint64_t index_bytes = rows.size() / kWindowsPerIndexBlock * kBlockBytes;
+  if (stat().allocated_bytes <= recorded_bytes + index_bytes) return {};
+  for (const FileRow& row : rows) {
+    if (row.HasBytes() && row.allocated_bytes < WindowBytesOf(row.file_size))
+      LACUNA_TRY(Inspect(row.name, Holes::kInDoubt));
+  }
+  return {};
+}
+
+Status Janitor::Inspect(const FileName& name, Holes holes) {
   recorder_.TrimCache();
   // Loading it drops a damaged file, and notices unheld bytes in a sound one.
   LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(name));
+  if (file && holes == Holes::kInDoubt) file->DoubtHoles();
   return file ? recorder_.Reclaim({&file, 1}, Deadline()) : Status();
 }
 
@@ -229,7 +276,8 @@ Result<VerifyReport> Janitor::Verify(const VerifyProgress& progress, const std::
     LACUNA_TRY(Scan());
     const std::vector<SparseFilePtr> active = files_.Active();
     LACUNA_TRY(recorder_.Reclaim(active));
-    return recorder_.Save(active, Recorder::Heat::kSkip);
+    LACUNA_TRY(recorder_.Save(active, Recorder::Heat::kSkip));
+    return segments_.RemoveEmptied();
   }));
   report.damaged_chunks = disk_.damaged_chunks - damaged_chunks;
   report.damaged_files = disk_.damaged_files - damaged_files;

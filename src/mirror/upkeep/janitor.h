@@ -17,6 +17,7 @@
 #include "mirror/store/page_store.h"
 #include "mirror/store/presence.h"
 #include "mirror/store/recorder.h"
+#include "mirror/store/segment_set.h"
 #include "mirror/store/sparse_file.h"
 #include "mirror/types.h"
 #include "mirror/upkeep/budget.h"
@@ -28,7 +29,8 @@ class Janitor {
  public:
   // Starts the background thread, if the options ask for one.
   Janitor(const Options& options, Disk& disk, Presence& presence, PinnedCopy& pinned,
-          FileSet& files, PageStore& pages, Recorder& recorder, Budget& budget);
+          SegmentSet& segments, FileSet& files, PageStore& pages, Recorder& recorder,
+          Budget& budget);
   Janitor(const Janitor&) = delete;
   Janitor& operator=(const Janitor&) = delete;
   // Stops the thread, then frees leftovers and saves heat.
@@ -51,7 +53,9 @@ class Janitor {
   void Run(const std::stop_token& stop);
   void ForgetUnused();
   Status Scan();
-  Status Inspect(const FileName& name);
+  Status ScanSegment(const SegmentName& name, std::span<const FileRow> rows);
+  enum class Holes : uint8_t { kAsRecorded, kInDoubt };
+  Status Inspect(const FileName& name, Holes holes = Holes::kAsRecorded);
   Result<ChunkCount> VerifyFile(const FileName& name, const std::stop_token& stop);
   Status VerifyFiles(const VerifyProgress& progress, const std::stop_token& stop,
                      VerifyReport& report);
@@ -60,6 +64,7 @@ class Janitor {
   Disk& disk_;
   Presence& presence_;
   PinnedCopy& pinned_;
+  SegmentSet& segments_;
   FileSet& files_;
   PageStore& pages_;
   Recorder& recorder_;
