@@ -66,6 +66,19 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   return opened;
 }
 
+// It sets the bits that differ from most, and passes over eight that don't at a time.
+std::vector<bool> BitsOf(const FileRow& row, size_t chunks) {
+  const bool most = row.held.chunks > chunks / 2;
+  std::vector<bool> bits(chunks, most);
+  for (size_t first = 0; first < chunks; first += 8) {
+    if (row.map[first / 8] == (most ? '\xff' : '\0')) continue;
+    for (size_t index = first; index < std::min(first + 8, chunks); ++index) {
+      bits[index] = row.Holds(index);
+    }
+  }
+  return bits;
+}
+
 class Reservation {
  public:
   Reservation(Parts& parts, uint64_t bytes, uint64_t tenant)
@@ -317,9 +330,8 @@ Result<std::vector<FilePresence>> Mirror::Presence(const std::string& table) {
     for (const FileRow& row : rows) {
       const size_t chunks = size_t{row.row_groups} * row.leaves;
       if ((chunks + 7) / 8 != row.map.size()) continue;
-      std::vector<bool> map(chunks);
-      for (size_t index = 0; index < chunks; ++index) map[index] = row.Holds(index);
-      files.push_back({row.name.id, row.row_groups, row.leaves, row.held, std::move(map)});
+      files.push_back(
+          {row.name.id, row.row_groups, row.leaves, row.held, BitsOf(row, chunks), row.layout});
     }
     return files;
   });

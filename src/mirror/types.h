@@ -155,12 +155,25 @@ struct TableUsage {
   uint64_t footer_bytes = 0;
 };
 
+// A hash of the columns that the excerpt has, and of their leaves. Files with the same one have the
+// same column at each leaf, so one excerpt tells for all of them.
+inline uint64_t LayoutOf(const format::Footer& excerpt) {
+  uint64_t layout = excerpt.leaf_count();
+  for (const format::FileColumn& column : excerpt.columns()) {
+    layout =
+        FastHash(column.name, layout + (uint64_t{column.first_leaf} << 32U) + column.leaf_count);
+  }
+  return layout;
+}
+
 struct FilePresence {
   Digest id;
   uint32_t row_groups = 0;
   uint32_t leaves = 0;
   ChunkCount held;
   std::vector<bool> map;  // by chunk index
+  // LayoutOf() an excerpt that has every column with a chunk held, or 0 if it is not recorded.
+  uint64_t layout = 0;
 };
 
 // The Digest::Prefix() of some things that are held, by table.

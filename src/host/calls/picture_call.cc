@@ -19,6 +19,7 @@ constexpr uint64_t kWidthMax = 2000;
 // How far back it looks for the version of which most is held.
 constexpr uint64_t kNumbersTriedMax = 10'000;
 constexpr size_t kVersionsTriedMax = 32;
+constexpr size_t kLayoutsMax = 256;
 
 class Painter {
  public:
@@ -93,12 +94,39 @@ class Painter {
     }
   }
 
+  // An excerpt with every column of which the file has a chunk held. Loading a file's own takes
+  // time for each chunk, so it may be that of another file with the same layout.
+  format::FooterPtr ColumnsOf(const mirror::FilePresence& file) {
+    MutexLock lock(mutex_);
+    if (const auto known = layouts_.find(file.layout); known != layouts_.end())
+      return known->second;
+    lock.unlock();
+    format::FooterPtr excerpt = mirror_.GetExcerpt(root_.table, file.id, {});
+    lock.lock();
+    if (excerpt && layouts_.size() < kLayoutsMax)
+      layouts_.emplace(mirror::LayoutOf(*excerpt), excerpt);
+    return excerpt;
+  }
+
+  // In how many of these row groups the column has a chunk held.
+  static uint64_t CountHeld(const mirror::FilePresence& file, const format::FileColumn& column,
+                            uint64_t first_row_group, uint64_t end_row_group) {
+    if (file.held.chunks == file.map.size()) return end_row_group - first_row_group;
+    uint64_t held = 0;
+    for (uint64_t row_group = first_row_group; row_group < end_row_group; ++row_group) {
+      const auto begin =
+          file.map.begin() + static_cast<ptrdiff_t>((row_group * file.leaves) + column.first_leaf);
+      const auto end = begin + column.leaf_count;
+      if (std::find(begin, end, true) != end) ++held;
+    }
+    return held;
+  }
+
   void PaintFile(const PlacedFile& placed) {
     const mirror::FilePresence& file = *placed.presence;
-    // It has every column of which a chunk is held.
-    const format::FooterPtr footer = mirror_.GetExcerpt(root_.table, file.id, {});
-    if (footer == nullptr || footer->chunk_count() != file.map.size() ||
-        placed.first_row_group + footer->row_group_count() > row_groups_) {
+    const format::FooterPtr footer = ColumnsOf(file);
+    if (footer == nullptr || footer->leaf_count() != file.leaves ||
+        placed.first_row_group + file.row_groups > row_groups_) {
       return;
     }
     std::vector<std::optional<uint32_t>> suppliers;
@@ -106,18 +134,13 @@ class Painter {
     for (const format::Column& column : root_.columns) {
       suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
     }
-    std::vector<uint64_t> cells(footer->row_group_count());
-    for (size_t at = 0; at < cells.size(); ++at) cells[at] = CellOf(placed.first_row_group + at);
     const MutexLock lock(mutex_);
-    for (size_t column = 0; column < suppliers.size(); ++column) {
-      const std::optional<uint32_t>& supplier = suppliers[column];
-      if (!supplier) continue;
-      const format::FileColumn& leaves = footer->columns()[*supplier];
-      for (uint32_t row_group = 0; row_group < footer->row_group_count(); ++row_group) {
-        const auto begin = file.map.begin() + footer->chunk_index(row_group, leaves.first_leaf);
-        const auto end = begin + leaves.leaf_count;
-        if (std::find(begin, end, true) == end) continue;
-        ++held_[column][cells[row_group]];
+    for (uint64_t first = 0, end = 0; first < file.row_groups; first = end) {
+      const uint64_t cell = CellOf(placed.first_row_group + first);
+      end = std::min<uint64_t>(FirstOfCell(cell + 1) - placed.first_row_group, file.row_groups);
+      for (size_t column = 0; column < suppliers.size(); ++column) {
+        if (const std::optional<uint32_t>& supplier = suppliers[column])
+          held_[column][cell] += CountHeld(file, footer->columns()[*supplier], first, end);
       }
     }
   }
@@ -131,6 +154,7 @@ class Painter {
   mutable Mutex mutex_;
   // Row groups, by column and cell.
   std::vector<std::vector<uint64_t>> held_ LACUNA_GUARDED_BY(mutex_);
+  std::unordered_map<uint64_t, format::FooterPtr> layouts_ LACUNA_GUARDED_BY(mutex_);
   uint64_t held_bytes_ = 0;
 };
 

@@ -240,6 +240,7 @@ void MendRow(FileRow row, bool copy_has_footer, format::FooterPtr excerpt, File*
   row.leaves = excerpt->leaf_count();
   row.allocated_bytes = info.allocated_bytes;
   row.loose = true;
+  row.layout = LayoutOf(*excerpt);
   row.map.resize((excerpt->chunk_count() + 7) / 8);
   for (const uint32_t index : PinnedChunks(*excerpt, pins)) {
     const format::Chunk chunk = excerpt->chunk(index);

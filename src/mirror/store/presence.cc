@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
 #include "format/bad_sector.h"
 #include "format/byte_source.h"
 #include "format/token.h"
@@ -14,8 +15,6 @@ namespace lacuna::mirror {
 namespace {
 
 constexpr uint64_t kDatabasePageBytes = 4096;
-// Past this, writers index them, since the background has not kept up.
-constexpr size_t kRecentPlacesMax = size_t{1} << 17U;
 constexpr double kClockStepsPerHalfLife = 1e9;
 constexpr std::string_view kFileColumns =
     "files.key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, "
@@ -36,6 +35,14 @@ FileRow ToFileRow(const SqlRow& row) {
   file.retired = row.Int(11) != 0;
   file.coldest = row.Int(12);
   return file;
+}
+
+// The layout follows the bits, unless an earlier release wrote them.
+void ReadMap(std::string_view stored, FileRow& file) {
+  const uint64_t map_bytes = ((uint64_t{file.row_groups} * file.leaves) + 7) / 8;
+  const bool has_layout = stored.size() == map_bytes + sizeof(file.layout);
+  file.map = has_layout ? stored.substr(0, map_bytes) : stored;
+  if (has_layout) file.layout = ByteReader(stored.substr(map_bytes)).U64();
 }
 
 void ReadWindow(std::string_view stored, FileRow& file) {
@@ -81,8 +88,11 @@ Status WriteFile(Database& database, const FileRow& file) {
                             file.held.bytes, file.allocated_bytes, file.loose, file.retired,
                             file.coldest));
   }
-  LACUNA_TRY(
-      database.Run("INSERT OR REPLACE INTO maps VALUES (?, ?, ?)", file.key, file.map, file.heat));
+  ByteWriter map;
+  map.Raw(file.map);
+  map.U64(file.layout);
+  LACUNA_TRY(database.Run("INSERT OR REPLACE INTO maps VALUES (?, ?, ?)", file.key, map.view(),
+                          file.heat));
   if (file.excerpt.empty()) return {};
   return database.Run("INSERT OR REPLACE INTO maps VALUES (-?, ?, nullif(?, x''))", file.key,
                       file.excerpt, file.window ? file.window->Encode(file.name.id) : "");
@@ -182,7 +192,9 @@ Status Presence::Recreate() {
 }
 
 Status Presence::Use(const Body& body) {
+  ++waiting_;
   const MutexLock lock(mutex_);
+  --waiting_;
   return Watch(database_, body);
 }
 
@@ -263,10 +275,6 @@ Status Presence::LimitLog(uint64_t bytes) {
 }
 
 Status Presence::Write(const Update& update) {
-  // On a full disk this fails, and an eviction must still be recorded.
-  if (!update.places.empty() && recent_places_.size() > kRecentPlacesMax) {
-    std::ignore = IndexPlaces();
-  }
   bool raises_format = false;
   const auto write = [&](Database& database) -> Status {
     raises_format = !has_segments_format_ &&
@@ -301,7 +309,7 @@ Result<std::optional<FileRow>> Presence::FindFile(const FileName& name) {
   std::optional<FileRow> file;
   const auto on_row = [&](const SqlRow& row) {
     file = ToFileRow(row);
-    file->map = row.Bytes(13);
+    ReadMap(row.Bytes(13), *file);
     file->heat = row.Bytes(14);
     file->excerpt = row.Bytes(15);
     ReadWindow(row.Bytes(16), *file);
@@ -332,7 +340,7 @@ Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
       kFileColumns);
   std::vector<FileRow> files;
   const auto on_row = [&](const SqlRow& row) {
-    files.emplace_back(ToFileRow(row)).map = row.Bytes(13);
+    ReadMap(row.Bytes(13), files.emplace_back(ToFileRow(row)));
   };
   LACUNA_TRY(Read([&](Database& database) { return database.Query(kSql, on_row, table); }));
   return files;

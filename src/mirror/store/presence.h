@@ -49,7 +49,8 @@ struct FileRow {
   bool loose = false;    // it may have bytes that are not held
   bool retired = false;  // the newest version surveyed does not have it
   Rank coldest = 0;
-  std::string map;  // a bit for each chunk
+  std::string map;      // a bit for each chunk
+  uint64_t layout = 0;  // as in FilePresence
   std::string heat;
   // Of its footer, unchecked. Empty if none is stored, or in an Update to keep the stored one.
   std::string excerpt;
@@ -164,6 +165,9 @@ class Presence {
   // Applies logged place changes to the index, which Write leaves for later to keep commits short.
   // It stops early if `pause`, which it calls between transactions, returns false.
   Status IndexPlaces(const std::function<bool(Duration last_transaction)>& pause = {});
+  // Call it before a Write of that many changes to places. If the backlog is long, it indexes about
+  // as many, so that a large write pays for itself and a small one for no other's.
+  void MakeRoomForPlaces(size_t count);
 
   Result<std::vector<format::Token>> ListRoots(const std::string& table);
   Result<std::optional<std::string>> FindPage(const FileName& name);
@@ -225,6 +229,14 @@ class Presence {
   std::atomic<bool> removal_in_doubt_ = false;
   Mutex index_mutex_;  // Taken before mutex_.
   RecentPlaces recent_places_;
+  struct IndexRound {
+    uint64_t rebuilds = 0;
+    int64_t last_logged = 0;  // `changes` has the rows of the log up to this one.
+    RecentPlaces::Run changes;
+    size_t applied = 0;
+  };
+  std::optional<IndexRound> round_ LACUNA_GUARDED_BY(index_mutex_);
+  std::atomic<int> waiting_ = 0;  // For mutex_.
   // Rows of the log of places: the last that was written, and the last in recent_places_.
   std::atomic<int64_t> last_logged_ = 0;
   std::atomic<int64_t> last_shown_ = 0;

@@ -1,5 +1,6 @@
 // The presence database's index from a chunk's hash to its places.
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "base/bytes.h"
@@ -10,8 +11,14 @@ namespace {
 
 // These bound how long other callers wait for the database.
 constexpr size_t kPlacesPerLogRow = 4096;
-constexpr size_t kPlacesPerTransaction = 65'536;
+constexpr size_t kPlacesPerTransaction = 4096;
+constexpr int64_t kLogRowsPerTransaction = 32;
 constexpr size_t kLookupsPerTurn = 256;
+constexpr int kCourtesyTurnsMax = 50;
+constexpr auto kCourtesyPause = std::chrono::microseconds(200);
+// In changes that are not indexed, of 24 bytes each. Past these the background has not kept up.
+constexpr size_t kBacklogOfLargeWritesMax = size_t{1} << 19U;
+constexpr size_t kBacklogMax = size_t{1} << 23U;
 // A constant column has the same hash in every row group.
 constexpr size_t kPlacesPerHashMax = 4;
 
@@ -24,8 +31,7 @@ void DecodePlaces(std::string_view bytes, std::vector<PlaceChange>& changes) {
   }
 }
 
-// The recent ones are looked at first, since they may pass into the index meanwhile.
-Status FindPlacesOf(Database& database, const RecentPlaces& recent, uint64_t hash_prefix,
+Status FindPlacesOf(Database& database, const RecentPlaces::View& recent, uint64_t hash_prefix,
                     std::vector<Place>& found) {
   const auto add = [&](const SqlRow& row) {
     Place place{{std::string(row.Bytes(0)), row.Hash(1)}, static_cast<uint32_t>(row.Int(2))};
@@ -34,7 +40,7 @@ Status FindPlacesOf(Database& database, const RecentPlaces& recent, uint64_t has
       found.push_back(std::move(place));
     }
   };
-  const RecentPlaces::OfHash changed = recent.Find(hash_prefix, kPlacesPerHashMax);
+  const RecentPlaces::View::OfHash changed = recent.Find(hash_prefix, kPlacesPerHashMax);
   for (const PlaceChange& gained : changed.gained) {
     LACUNA_TRY(database.Query("SELECT table_name, id, ?, key FROM files WHERE key = ?", add,
                               gained.index, gained.file_key));
@@ -45,28 +51,28 @@ Status FindPlacesOf(Database& database, const RecentPlaces& recent, uint64_t has
       add, hash_prefix, kPlacesPerHashMax + changed.lost);
 }
 
-// Applies the oldest rows up to `last`, which it lowers if it leaves any of them.
-Status ApplyLog(Database& database, int64_t& last, std::vector<PlaceChange>& changes) {
-  int64_t rows = 0;
-  LACUNA_TRY(database.Query(
-      "SELECT sequence, changes FROM place_log WHERE sequence <= ? ORDER BY sequence",
-      [&](const SqlRow& row) {
-        if (changes.size() >= kPlacesPerTransaction) return;
-        ++rows;
-        DecodePlaces(row.Bytes(1), changes);
-        if (changes.size() >= kPlacesPerTransaction) last = row.Int(0);
-      },
-      last));
-  // In the index's order, so that each of its pages is visited once.
-  std::ranges::stable_sort(changes, {}, &PlaceChange::hash_prefix);
+Status Apply(Database& database, std::span<const PlaceChange> changes) {
   for (const PlaceChange& change : changes) {
     LACUNA_TRY(database.Run(
         change.held ? "INSERT OR IGNORE INTO places VALUES (?, ?, ?)"
                     : "DELETE FROM places WHERE hash_prefix = ? AND file = ? AND chunk = ?",
         change.hash_prefix, change.file_key, change.index));
   }
-  LACUNA_TRY(database.Run("DELETE FROM place_log WHERE sequence <= ?", last));
-  if (database.Changes() >= rows) return {};
+  return {};
+}
+
+// Removes the oldest few rows up to `last`, and returns whether that was all of them.
+Result<bool> ShortenLog(Database& database, int64_t last) {
+  int64_t rows = 0;
+  int64_t through = 0;
+  const auto on_row = [&](const SqlRow& row) {
+    ++rows;
+    through = std::max(through, row.Int(0));
+  };
+  LACUNA_TRY(database.Query("SELECT sequence FROM place_log WHERE sequence <= ? ORDER BY 1 LIMIT ?",
+                            on_row, last, kLogRowsPerTransaction));
+  LACUNA_TRY(database.Run("DELETE FROM place_log WHERE sequence <= ?", std::min(through, last)));
+  if (database.Changes() >= rows) return rows < kLogRowsPerTransaction;
   // A damaged page can list rows that are out of order, and the log would then never be empty.
   return Fail(Code::kCorrupt, Reason::kDamagedDatabase, "the log of chunks' places is damaged");
 }
@@ -133,14 +139,43 @@ void Presence::ShowPlaces(const Update& update) {
   last_shown_ = last_logged_.load();
 }
 
+// A round takes the whole backlog in the index's order, so it writes each page of the index once,
+// however many transactions it needs. The log stays until the end, and a restart applies it again.
 Status Presence::IndexSomePlaces() {
   const MutexLock one_indexer(index_mutex_);
-  std::vector<PlaceChange> changes;
-  int64_t last = last_shown_;
-  LACUNA_TRY(Transact([&](Database& database) { return ApplyLog(database, last, changes); }));
-  recent_places_.Remove(changes);
-  last_indexed_ = last;
+  if (!round_ || round_->rebuilds != rebuilds_) {
+    round_ = {.rebuilds = rebuilds_, .last_logged = last_shown_, .changes = recent_places_.Seal()};
+  }
+  IndexRound& round = *round_;
+  // The database's lock is not fair, so a query could wait for the whole round.
+  for (int turn = 0; waiting_ > 0 && turn < kCourtesyTurnsMax; ++turn) {
+    std::this_thread::sleep_for(kCourtesyPause);
+  }
+  const auto rest = std::span(*round.changes).subspan(round.applied);
+  const auto next = rest.first(std::min(rest.size(), kPlacesPerTransaction));
+  bool ended = false;
+  LACUNA_TRY(Transact([&](Database& database) -> Status {
+    if (round.rebuilds != rebuilds_) return {};
+    LACUNA_TRY(Apply(database, next));
+    if (next.size() < rest.size()) return {};
+    LACUNA_ASSIGN(ended, ShortenLog(database, round.last_logged));
+    return {};
+  }));
+  round.applied += next.size();
+  if (!ended) return {};
+  recent_places_.Drop(round.changes);
+  last_indexed_ = round.last_logged;
+  round_.reset();
   return {};
+}
+
+void Presence::MakeRoomForPlaces(size_t count) {
+  const size_t backlog_max = count < kPlacesPerTransaction ? kBacklogMax : kBacklogOfLargeWritesMax;
+  for (size_t done = 0; done < count && recent_places_.size() > backlog_max;
+       done += kPlacesPerTransaction) {
+    // On a full disk this fails, and an eviction must still be recorded.
+    if (!IndexSomePlaces().ok()) return;
+  }
 }
 
 Status Presence::IndexPlaces(const std::function<bool(Duration)>& pause) {
@@ -159,8 +194,10 @@ Result<std::vector<std::vector<Place>>> Presence::FindPlaces(std::span<const Dig
   if (totals().held.chunks == 0) return places;
   for (size_t next = 0; next < hashes.size();) {
     LACUNA_TRY(Read([&](Database& database) -> Status {
+      // Before the index is read, since they may pass into it meanwhile.
+      const RecentPlaces::View recent = recent_places_.Look();
       for (const size_t end = std::min(hashes.size(), next + kLookupsPerTurn); next < end; ++next) {
-        LACUNA_TRY(FindPlacesOf(database, recent_places_, hashes[next].Prefix(), places[next]));
+        LACUNA_TRY(FindPlacesOf(database, recent, hashes[next].Prefix(), places[next]));
       }
       return {};
     }));

@@ -1,38 +1,107 @@
 #include "mirror/store/recent_places.h"
 
-namespace lacuna::mirror {
+#include <algorithm>
+#include <iterator>
+#include <ranges>
+#include <tuple>
+#include <utility>
 
-void RecentPlaces::Add(std::span<const PlaceChange> changes) {
-  const MutexLock lock(mutex_);
-  for (const PlaceChange& change : changes) {
-    Entry& entry = places_[{change.hash_prefix, change.file_key, change.index}];
-    entry = {entry.changes + 1, change.held};
-  }
+namespace lacuna::mirror {
+namespace {
+
+using Changes = std::vector<PlaceChange>;
+
+constexpr auto kPlaceOf = [](const PlaceChange& change) {
+  return std::tuple(change.hash_prefix, change.file_key, change.index);
+};
+
+// Of two changes to one place, it keeps the newer.
+Changes Merge(const Changes& older, const Changes& newer) {
+  Changes both;
+  both.reserve(older.size() + newer.size());
+  std::ranges::set_union(newer, older, std::back_inserter(both), {}, kPlaceOf, kPlaceOf);
+  return both;
 }
 
-void RecentPlaces::Remove(std::span<const PlaceChange> changes) {
-  for (const PlaceChange& change : changes) {
-    const MutexLock lock(mutex_);
-    const auto place = places_.find({change.hash_prefix, change.file_key, change.index});
-    // A damaged log can list what was never added.
-    if (place != places_.end() && --place->second.changes == 0) places_.erase(place);
+}  // namespace
+
+void RecentPlaces::Add(std::span<const PlaceChange> changes) {
+  if (changes.empty()) return;
+  Changes run(changes.rbegin(), changes.rend());
+  std::ranges::stable_sort(run, {}, kPlaceOf);
+  run.erase(std::ranges::unique(run, {}, kPlaceOf).begin(), run.end());
+  const MutexLock one_change(change_mutex_);
+  std::vector<Run> all = runs();
+  for (; !all.empty() && all.back() != sealed_ && all.back()->size() < 2 * run.size();
+       all.pop_back()) {
+    run = Merge(*all.back(), run);
   }
+  all.push_back(std::make_shared<const Changes>(std::move(run)));
+  Replace(std::move(all));
+}
+
+RecentPlaces::Run RecentPlaces::Seal() {
+  const MutexLock one_change(change_mutex_);
+  const std::vector<Run> all = runs();
+  sealed_ = all.empty() ? std::make_shared<const Changes>() : all.back();
+  for (const Run& older : all | std::views::reverse | std::views::drop(1)) {
+    sealed_ = std::make_shared<const Changes>(Merge(*older, *sealed_));
+  }
+  Replace({sealed_});
+  return sealed_;
+}
+
+void RecentPlaces::Drop(const Run& sealed) {
+  const MutexLock one_change(change_mutex_);
+  std::vector<Run> all = runs();
+  std::erase(all, sealed);
+  Replace(std::move(all));
+  sealed_.reset();
 }
 
 void RecentPlaces::Clear() {
-  const MutexLock lock(mutex_);
-  places_.clear();
+  const MutexLock one_change(change_mutex_);
+  Replace({});
+  sealed_.reset();
 }
 
-RecentPlaces::OfHash RecentPlaces::Find(uint64_t hash_prefix, size_t gained_max) const {
+std::vector<RecentPlaces::Run> RecentPlaces::runs() const {
   const MutexLock lock(mutex_);
+  return runs_;
+}
+
+void RecentPlaces::Replace(std::vector<Run> runs) {
+  const MutexLock lock(mutex_);
+  runs_.swap(runs);
+}
+
+RecentPlaces::View RecentPlaces::Look() const { return View(runs()); }
+
+size_t RecentPlaces::size() const {
+  size_t changes = 0;
+  for (const Run& run : runs()) changes += run->size();
+  return changes;
+}
+
+RecentPlaces::View::OfHash RecentPlaces::View::Find(uint64_t hash_prefix, size_t gained_max) const {
+  // A constant column has one hash in every row group, so the runs are read from their ends only.
+  std::vector<std::span<const PlaceChange>> unread;
+  for (const Run& run : runs_) {
+    const auto of_hash = std::ranges::equal_range(*run, hash_prefix, {}, &PlaceChange::hash_prefix);
+    if (!of_hash.empty()) unread.emplace_back(of_hash);
+  }
   OfHash found;
-  for (auto place = places_.lower_bound(Key{hash_prefix, INT64_MAX, UINT32_MAX});
-       place != places_.end() && found.gained.size() < gained_max; ++place) {
-    const auto& [prefix, file_key, index] = place->first;
-    if (prefix != hash_prefix) break;
-    if (place->second.held) {
-      found.gained.push_back({prefix, file_key, index, true});
+  while (!unread.empty() && found.gained.size() < gained_max) {
+    PlaceChange last = unread.front().back();
+    for (const auto& run : unread) {
+      if (kPlaceOf(run.back()) >= kPlaceOf(last)) last = run.back();
+    }
+    for (auto& run : unread) {
+      if (kPlaceOf(run.back()) == kPlaceOf(last)) run = run.first(run.size() - 1);
+    }
+    std::erase_if(unread, [](const auto& run) { return run.empty(); });
+    if (last.held) {
+      found.gained.push_back(last);
     } else {
       ++found.lost;
     }
@@ -40,15 +109,13 @@ RecentPlaces::OfHash RecentPlaces::Find(uint64_t hash_prefix, size_t gained_max)
   return found;
 }
 
-bool RecentPlaces::HasLost(uint64_t hash_prefix, int64_t file_key, uint32_t index) const {
-  const MutexLock lock(mutex_);
-  const auto place = places_.find(Key{hash_prefix, file_key, index});
-  return place != places_.end() && !place->second.held;
-}
-
-size_t RecentPlaces::size() const {
-  const MutexLock lock(mutex_);
-  return places_.size();
+bool RecentPlaces::View::HasLost(uint64_t hash_prefix, int64_t file_key, uint32_t index) const {
+  const std::tuple place(hash_prefix, file_key, index);
+  for (const Run& run : runs_ | std::views::reverse) {
+    const auto change = std::ranges::lower_bound(*run, place, {}, kPlaceOf);
+    if (change != run->end() && kPlaceOf(*change) == place) return !change->held;
+  }
+  return false;
 }
 
 }  // namespace lacuna::mirror

@@ -4,9 +4,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
+#include <memory>
 #include <span>
-#include <tuple>
 #include <vector>
 
 #include "base/mutex.h"
@@ -21,31 +20,48 @@ struct PlaceChange {
   bool held = false;
 };
 
-// Thread-safe. It has the last change to each place, which overrules the index.
+// Thread-safe. It has the last change to each place, which overrules the index. The changes are in
+// a few sorted runs, each at least twice as long as the next, so a fill of millions costs one sort.
 class RecentPlaces {
  public:
+  // In the order of the index, with one change for a place.
+  using Run = std::shared_ptr<const std::vector<PlaceChange>>;
+
+  // The changes at one moment.
+  class View {
+   public:
+    explicit View(std::vector<Run> runs) : runs_(std::move(runs)) {}
+
+    struct OfHash {
+      std::vector<PlaceChange> gained;  // Those in the newest files first.
+      size_t lost = 0;                  // Counted only until `gained` is full.
+    };
+    OfHash Find(uint64_t hash_prefix, size_t gained_max) const;
+    bool HasLost(uint64_t hash_prefix, int64_t file_key, uint32_t index) const;
+
+   private:
+    std::vector<Run> runs_;  // The oldest first.
+  };
+
+  // In the order in which they were made.
   void Add(std::span<const PlaceChange> changes);
-  // The index has these now. They must be the oldest that were added.
-  void Remove(std::span<const PlaceChange> changes);
+  // Makes one run of all changes so far, which stays as it is until it is dropped or sealed again.
+  Run Seal();
+  // The index has this run now.
+  void Drop(const Run& sealed);
   void Clear();
 
-  struct OfHash {
-    std::vector<PlaceChange> gained;  // Those in the newest files first.
-    size_t lost = 0;                  // Counted only until `gained` is full.
-  };
-  OfHash Find(uint64_t hash_prefix, size_t gained_max) const;
-  bool HasLost(uint64_t hash_prefix, int64_t file_key, uint32_t index) const;
+  View Look() const;
   size_t size() const;
 
  private:
-  using Key = std::tuple<uint64_t, int64_t, uint32_t>;
-  struct Entry {
-    uint32_t changes = 0;
-    bool held = false;
-  };
+  std::vector<Run> runs() const;
+  void Replace(std::vector<Run> runs);
 
+  Mutex change_mutex_;  // Held over merges, which lookups do not wait for.
+  Run sealed_ LACUNA_GUARDED_BY(change_mutex_);
   mutable Mutex mutex_;
-  std::map<Key, Entry, std::greater<>> places_ LACUNA_GUARDED_BY(mutex_);
+  std::vector<Run> runs_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::mirror

@@ -54,6 +54,11 @@ Status Recorder::Commit(const Batch& batch) {
 Status Recorder::SyncAndRecord(const Batch& batch) {
   // The bytes were verified and written already. A crash here leaves some of them, unheld.
   LACUNA_TRY(SyncData(batch));
+  size_t places = 0;
+  for (const auto& [key, item] : batch.items()) {
+    places += item.change.hold.size() + item.change.evict.size() + item.change.release.size();
+  }
+  presence_.MakeRoomForPlaces(places);
   const MutexLock lock(transaction_mutex_);
   return RecordLocked(batch);
 }

@@ -103,6 +103,7 @@ FileRow SparseFile::RowLocked() const {
       row.coldest = std::min(row.coldest, RankOf(slot.heat, slot.dead));
     }
   }
+  row.layout = LayoutOf(*excerpt_);
   row.heat = HeatLocked();
   if (excerpt_stale_) row.excerpt = excerpt_->excerpt_bytes();
   return row;

@@ -123,7 +123,6 @@ Status Janitor::Tidy(const std::stop_token& stop) {
     files_.NoteRelease();
     recorder_.TrimCache();
     LACUNA_TRY(presence_.IndexPlaces([&](Duration last_transaction) {
-      // The database's lock is not fair, so queries would wait for the whole backlog.
       return !stop.stop_possible() || SleepFor(last_transaction, stop);
     }));
     LACUNA_TRY(budget_.Enforce());
