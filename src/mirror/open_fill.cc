@@ -74,9 +74,14 @@ class FillAdmission final : public Admission {
 
   Status Open(std::span<const format::FileChunks> needed) {
     LACUNA_TRY(ClaimAll(needed));
+    for (const Need& need : needs_) {
+      if (purpose_ == Purpose::kQuery && !passing_)
+        need.file()->SettleVisitors(need.claim.indexes(), parts_.clock.visits_began());
+    }
     if (std::ranges::any_of(needs_, LacksAnything)) {
       LACUNA_TRY(FindHeldCopies());
       LACUNA_TRY(Reserve());
+      LACUNA_TRY(ChooseVisitors());
       PlanCarries();
     }
     for (const Need& need : needs_) {
@@ -294,6 +299,21 @@ class FillAdmission final : public Admission {
     // Before the next fill's turn, so that it does not count what this one had reserved.
     if (!room.ok()) needs_.clear();
     return room;
+  }
+
+  static bool LacksWhatWasUsed(const Need& need) {
+    return std::ranges::any_of(need.Lacking(),
+                               [&](uint32_t index) { return need.file()->heat(index) > 0; });
+  }
+
+  // What a fetch ahead brings must last until its query, and a passing scan's goes first anyway.
+  Status ChooseVisitors() {
+    if (coverage_.lacking.chunks == 0) return {};
+    const bool visits = purpose_ == Purpose::kQuery && !passing_ && parts_.options.resists_loops &&
+                        parts_.budget.been_full() && std::ranges::any_of(needs_, LacksWhatWasUsed);
+    LACUNA_ASSIGN(const Rank coldest, visits ? parts_.evictor.ColdestResident() : 0);
+    for (const Need& need : needs_) need.file()->ChooseVisitors(need.Lacking(), coldest);
+    return {};
   }
 
   std::string Describe() const {

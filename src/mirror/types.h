@@ -62,6 +62,8 @@ struct Options {
   // A use of a chunk counts half as much once this many budgets of chunks have been admitted
   // since. Near zero, eviction is LRU.
   double half_life_budgets = 4;
+  // See kVisitorRank. Only the benchmark that compares the two rules turns this off.
+  bool resists_loops = true;
 };
 
 enum class Purpose : uint8_t {

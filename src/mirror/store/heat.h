@@ -17,6 +17,16 @@ inline Rank RankOf(float heat, bool dead) {
   return static_cast<Rank>(heat * kStepsPerHalfLife) - (dead ? kDeadOffset : 0);
 }
 
+// A chunk that is fetched again after an eviction is a *visitor* if, before this use, it was colder
+// than everything that stayed. Otherwise a loop that is a little larger than the budget would evict
+// each chunk just before its next use. A visitor gains heat as others do, so one that comes back
+// sooner than the coldest resident is used is not a visitor the next time.
+//
+// A visitor is evicted before every resident, once a 32nd of the budget has been fetched since its
+// last use. If it is still held and used again after that long, it becomes a resident.
+inline constexpr Rank kVisitorRank = 1;
+inline constexpr uint64_t kVisitShare = 32;
+
 // Heat is kept as log2 of the sum of 2^(time of each use), with time in half-lives. All heats then
 // decay alike, so a stored one never needs updating and the lowest is always the coldest. Time is
 // measured in bytes admitted, so an idle host forgets nothing. Thread-safe.
@@ -25,8 +35,10 @@ class HeatClock {
   // Far enough from 0 that a chunk which was never used adds nothing to its first use.
   static constexpr double kStart = 64;
 
-  HeatClock(double now, double half_life_bytes)
-      : now_(std::max(now, kStart)), half_life_bytes_(std::max(half_life_bytes, 1.0)) {}
+  HeatClock(double now, double half_life_budgets, uint64_t budget_bytes)
+      : now_(std::max(now, kStart)),
+        half_life_bytes_(std::max(half_life_budgets * static_cast<double>(budget_bytes), 1.0)),
+        visit_bytes_(budget_bytes / kVisitShare) {}
 
   double now() const { return now_; }
 
@@ -39,6 +51,9 @@ class HeatClock {
   double Ago(uint64_t bytes) const {
     return now_ - (static_cast<double>(bytes) / half_life_bytes_);
   }
+
+  // A visitor that was last used before this time has outstayed its visit.
+  double visits_began() const { return Ago(visit_bytes_); }
 
   // One query's use of its chunks.
   class Use {
@@ -68,6 +83,7 @@ class HeatClock {
 
   std::atomic<double> now_;
   const double half_life_bytes_;
+  const uint64_t visit_bytes_;
 };
 
 }  // namespace lacuna::mirror

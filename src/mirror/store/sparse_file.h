@@ -61,7 +61,8 @@ struct HeldSlot {
   Rank rank = 0;
   uint64_t length = 0;
   bool in_use = false;
-  float used_at = 0;  // by the heat clock; 0 if not since the file was loaded
+  float used_at = 0;     // by the heat clock; 0 if not since the file was loaded
+  bool visitor = false;  // `rank` goes by its heat all the same.
 };
 
 // What a file ends in if it lacks its footer.
@@ -160,6 +161,11 @@ class SparseFile {
   void Expect(std::span<const uint32_t> indexes, double now);
   // Adds the uses that it has had through standing claims. Call it before going by its heat.
   void SettleUses();
+  // Call it for chunks that are about to be fetched. Those that have been used before, and are
+  // colder than `coldest_resident`, will be visitors.
+  void ChooseVisitors(std::span<const uint32_t> indexes, Rank coldest_resident);
+  // Call it before Use. Held visitors that were last used before that time become residents.
+  void SettleVisitors(std::span<const uint32_t> indexes, double used_before);
   void ForgetUses(std::span<const uint32_t> indexes);
   // As FileUses::chunks.
   std::vector<std::pair<uint32_t, double>> Uses(double now) const;
@@ -217,6 +223,7 @@ class SparseFile {
     bool reserved = false;
     bool dead = false;
     bool only_expected = false;
+    bool visitor = false;
 
     bool recorded() const { return state == State::kHeld || state == State::kEntering; }
   };

@@ -16,12 +16,14 @@ void SparseFile::RestoreHeat(std::string_view saved) {
   ByteReader reader(saved);
   for (uint64_t index = 0; !reader.rest().empty();) {
     const uint64_t step = reader.Varint();
-    const auto heat = std::bit_cast<float>(reader.U32());
+    const auto signed_heat = std::bit_cast<float>(reader.U32());
+    const float heat = std::abs(signed_heat);
     index += step / 2;
     constexpr float kHeatMax = 1e12;
-    if (index > footer_slot_ || std::isnan(heat) || heat < 0 || heat > kHeatMax) break;
+    if (index > footer_slot_ || std::isnan(heat) || heat > kHeatMax) break;
     Slot& slot = slots_[static_cast<uint32_t>(index)];
     slot.heat = heat;
+    slot.visitor = signed_heat < 0;
     slot.dead = step % 2 == 1;
   }
   retired_ = footer_.dead;
@@ -34,7 +36,7 @@ std::string SparseFile::HeatLocked() const {
     // The heat of an evicted chunk is kept, so that it counts if the chunk comes back.
     if (slot.heat > 0 || slot.dead) {
       heats.Varint((uint64_t{index - std::exchange(last, index)} * 2) + (slot.dead ? 1 : 0));
-      heats.U32(std::bit_cast<uint32_t>(slot.heat));
+      heats.U32(std::bit_cast<uint32_t>(slot.visitor ? -slot.heat : slot.heat));
     }
   }
   return heats.Take();
@@ -101,6 +103,7 @@ FileRow SparseFile::RowLocked() const {
     }
     if (index < footer_slot() || row.held.chunks == 0) {
       row.coldest = std::min(row.coldest, RankOf(slot.heat, slot.dead));
+      if (slot.visitor) row.coldest = std::min(row.coldest, kVisitorRank);
     }
   }
   row.layout = LayoutOf(*excerpt_);
@@ -177,7 +180,7 @@ std::vector<HeldSlot> SparseFile::HeldSlots() const {
   for (const auto& [index, slot] : slots_) {
     if (slot.state != State::kHeld) continue;
     held.push_back({index, RankOf(slot.heat, slot.dead), RangeLocked(index).length, slot.claims > 0,
-                    slot.used_at});
+                    slot.used_at, slot.visitor});
   }
   return held;
 }
@@ -335,6 +338,26 @@ void SparseFile::SettleUses() {
       Use(indexes, HeatClock::Use(uses.last_at, uses.budget_share));
     if (uses.expected_at > uses.last_at) Expect(indexes, uses.expected_at);
     Warm(footer_slot_, static_cast<float>(std::max(uses.last_at, uses.expected_at)));
+  }
+}
+
+void SparseFile::ChooseVisitors(std::span<const uint32_t> indexes, Rank coldest_resident) {
+  const MutexLock lock(mutex_);
+  for (const uint32_t index : indexes) {
+    Slot& slot = slots_[index];
+    slot.visitor =
+        slot.heat > 0 && !slot.only_expected && RankOf(slot.heat, false) < coldest_resident;
+  }
+}
+
+void SparseFile::SettleVisitors(std::span<const uint32_t> indexes, double used_before) {
+  const MutexLock lock(mutex_);
+  for (const uint32_t index : indexes) {
+    const auto slot = slots_.find(index);
+    if (slot == slots_.end() || !slot->second.visitor || slot->second.used_at >= used_before)
+      continue;
+    slot->second.visitor = false;
+    heat_stale_ = true;
   }
 }
 

@@ -44,6 +44,8 @@ class Budget {
   // How much more fits in both the budget and the disk. Negative if too much is promised.
   int64_t SpareBytes() const;
   uint64_t RoomForDerived() const;
+  // Whether it has had to evict, since the start or the user's last eviction.
+  bool been_full() const { return been_full_; }
 
   // `bytes` is about what the caller will reserve.
   Turn TakeTurn(uint64_t bytes, Dead dead);

@@ -139,7 +139,10 @@ std::vector<HeldSlot> Evictor::Candidates(SparseFile& file, std::span<const Held
     HeldSlot slot = held[i];
     // So that the next evictions need not look at it again.
     if (pinned[i]) file.Warm(slot.index, static_cast<float>(clock_.now()));
+    if (pinned[i] && slot.visitor) file.SettleVisitors({&slot.index, 1}, HUGE_VAL);
     if (pinned[i] || slot.in_use || (slot.rank >= 0 && slot.used_at >= used_before)) continue;
+    if (slot.visitor && slot.used_at < clock_.visits_began())
+      slot.rank = std::min(slot.rank, kVisitorRank);
     warmest = std::max(warmest, slot.rank);
     if (slot.index == file.footer_slot()) {
       // The footer goes last, and only if every chunk can.
@@ -190,6 +193,28 @@ Result<EvictionPlan> Evictor::Plan(uint64_t bytes, const Scope& scope) {
     }
   }
   return plan;
+}
+
+Result<Rank> Evictor::ColdestResident() {
+  constexpr size_t kFilesMax = 8;
+  std::optional<Rank> coldest;
+  // The row of a file with a visitor does not tell how cold its other chunks are.
+  for (const Rank from : {kVisitorRank, kVisitorRank + 1}) {
+    LACUNA_ASSIGN(const std::vector<ColdFile> rows,
+                  presence_.ListColdest({.coldest = from}, kFilesMax));
+    for (const ColdFile& row : rows) {
+      if (coldest && row.coldest >= *coldest) break;
+      LACUNA_ASSIGN(const SparseFilePtr file, files_.Find(row.name));
+      if (!file) continue;
+      file->SettleUses();
+      for (const HeldSlot& slot : file->HeldSlots()) {
+        if (slot.visitor || slot.rank <= kVisitorRank || slot.index == file->footer_slot())
+          continue;
+        coldest = std::min(coldest.value_or(slot.rank), slot.rank);
+      }
+    }
+  }
+  return coldest.value_or(0);
 }
 
 Status Evictor::NarrowPinnedFiles(const Scope& scope) {

@@ -61,6 +61,9 @@ class Evictor {
   Status Apply(EvictionPlan plan, EvictReport& report, Punch punch = Punch::kNow);
 
   ChunkCount evicted() const;
+  // The rank of about the coldest live chunk that is no visitor, or else 0. It looks at a few
+  // files.
+  Result<Rank> ColdestResident();
 
   // Other queries widen the excerpt of a pinned file, which never goes whole. This cuts each back
   // to the columns that are pinned or held.
