@@ -263,6 +263,7 @@ class FillAdmission final : public Admission {
     for (Need& need : needs_) {
       if (!LacksAnything(need)) continue;
       const SparseFilePtr& file = need.file();
+      file->DropLostWrites();
       // A cached descriptor would let us write on into a file that has been deleted.
       if (file->Readable(file->footer_slot()) && !file->SizeIntact()) {
         LACUNA_TRY(parts_.recorder.Repair(file, {}));

@@ -66,14 +66,15 @@ int Main(int argc, char** argv) {
   app.add_option("--seeds", settings.seeds, "How many trials to run on each workload");
   app.add_option("--threads", settings.threads, "How many trials to run at once");
   app.add_option("--only", only, "One workload")
-      ->check(
-          CLI::IsMember({"mirror", "records", "origin", "channels", "live", "bucket", "chain"}));
+      ->check(CLI::IsMember(
+          {"mirror", "segments", "records", "origin", "channels", "live", "bucket", "chain"}));
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
   // SQLite's count of its memory is one lock for all threads.
   sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
   bool passed = true;
   for (const auto& [name, make] : {std::pair{"mirror", &MakeMirrorWorkload},
+                                   {"segments", &MakeSegmentsWorkload},
                                    {"records", &MakeRecordsWorkload},
                                    {"origin", &MakeOriginWorkload},
                                    {"channels", &MakeChannelWorkload},

@@ -341,6 +341,12 @@ TEST(PowerCutTest, MirrorKeepsItsPromises) {
             {"committed spread", "replaced spread", "abandoned spread", "rollback"}});
 }
 
+TEST(PowerCutTest, SegmentsKeepTheMirrorsPromises) {
+  RunSeeds(
+      MakeSegmentsWorkload, 16,
+      {{"open"}, {"fill"}, {"carry-over"}, {"eviction"}, {"metadata"}, {"spread", "fetch ahead"}});
+}
+
 // With this seed, saving a file's new column fails as the file leaves the cache.
 TEST(PowerCutTest, AColumnThatCouldNotBeSavedIsKeptForTheNextFlush) {
   spdlog::set_level(spdlog::level::off);

@@ -8,6 +8,8 @@ namespace lacuna::sim {
 
 // A host's mirror and version floor.
 std::unique_ptr<Workload> MakeMirrorWorkload();
+// The same, with most files in segments.
+std::unique_ptr<Workload> MakeSegmentsWorkload();
 // A host's list of spread files, its acceptances of histories, and its pins' tags.
 std::unique_ptr<Workload> MakeRecordsWorkload();
 // A lone origin's blob store and catalog.

@@ -29,6 +29,7 @@ class OwnBytes final : public FileBytes {
   }
   void StartSync() override { file_.StartSync(); }
   Status Sync() override { return file_.Sync(); }
+  bool SyncWillFail() const override { return false; }
 
  private:
   FileSystem& file_system_;

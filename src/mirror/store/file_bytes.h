@@ -38,6 +38,8 @@ class FileBytes {
   virtual void StartSync() = 0;
   // For a window, this also makes its segment's name durable.
   virtual Status Sync() = 0;
+  // Whether another file's failed sync has lost writes of this one.
+  virtual bool SyncWillFail() const = 0;
 };
 
 std::unique_ptr<FileBytes> OwnFile(FileSystem& file_system, DescriptorCache& descriptors,

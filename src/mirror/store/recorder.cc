@@ -83,6 +83,10 @@ Status Recorder::SyncData(const Batch& batch) {
                            if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
                            return Status();
                          }));
+  // The disk's own error comes before the losses that it caused in the same segment.
+  for (const Status& outcome : outcomes) {
+    if (!outcome.ok() && outcome.error().reason != Reason::kFillIncomplete) return outcome;
+  }
   for (const Status& outcome : outcomes) LACUNA_TRY(outcome);
   return {};
 }

@@ -95,6 +95,11 @@ class Segment::WindowBytes final : public FileBytes {
     return writes ? segment_->Sync(*writes) : Status();
   }
 
+  bool SyncWillFail() const override {
+    const MutexLock lock(mutex_);
+    return unsynced_ && unsynced_->failures_before != segment_->failures();
+  }
+
  private:
   void SetBlocksLocked(uint64_t offset, uint64_t length, bool to) LACUNA_REQUIRES(mutex_) {
     for (uint64_t block = offset / kBlockBytes; block * kBlockBytes < offset + length; ++block) {
@@ -152,9 +157,6 @@ Status Segment::Create() {
   {
     const MutexLock lock(mutex_);
     ++failures_;
-    last_failure_ =
-        Fail(Code::kMissing, Reason::kFillIncomplete,
-             "{} was deleted while it was written; run the query again", file_.path().string());
     name_synced_ = false;
   }
   return file_.Create();
@@ -175,22 +177,30 @@ Status Segment::Sync(const Unsynced& writes) {
   const MutexLock one_syncer(sync_mutex_);
   MutexLock lock(mutex_);
   // Linux reports a failed write-back once, and has then marked every window's pages clean.
-  if (failures_ != writes.failures_before) return last_failure_;
+  if (failures_ != writes.failures_before) {
+    return Fail(Code::kMissing, Reason::kFillIncomplete,
+                "what was written to {} was lost before it was synced; run the query again",
+                file_.path().string());
+  }
   if (synced_writes_ >= writes.last_write) return {};
   const uint64_t ended_writes = writes_;
   const bool name_synced = name_synced_;
   lock.unlock();
-  Status synced = file_.Sync();
-  if (synced.ok() && !name_synced) synced = file_system_.SyncDirectory(file_.path().parent_path());
-  lock.lock();
-  if (synced.ok()) {
-    synced_writes_ = ended_writes;
-    name_synced_ = true;
-  } else {
+  if (Status synced = file_.Sync(); !synced.ok()) {
+    lock.lock();
     ++failures_;
-    last_failure_ = synced;
+    return synced;
   }
-  return synced;
+  if (!name_synced) LACUNA_TRY(file_system_.SyncDirectory(file_.path().parent_path()));
+  lock.lock();
+  synced_writes_ = ended_writes;
+  name_synced_ = true;
+  return {};
+}
+
+uint64_t Segment::failures() const {
+  const MutexLock lock(mutex_);
+  return failures_;
 }
 
 Status Segment::Sweep(const std::function<Result<std::vector<format::ByteRange>>()>& recorded) {

@@ -20,8 +20,9 @@ namespace lacuna::mirror {
 
 // Thread-safe. There must be only one for a name.
 //
-// One sync makes every window's earlier writes durable. A sync that fails is reported to every
-// window that had a write which it may have lost. The file is made by the first window to need it.
+// One sync makes every window's earlier writes durable. After a sync that fails, so does the next
+// of every window that had a write which it may have lost. The file is made by the first window to
+// need it.
 class Segment : public std::enable_shared_from_this<Segment> {
  public:
   // `on_emptied` is called, with no lock of the segment held, when the last window that is in
@@ -53,6 +54,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   // Returns whether it was the last.
   bool Vacate(format::ByteRange window);
   bool IsAbsent() const;
+  uint64_t failures() const;
 
   FileSystem& file_system_;
   const SegmentName name_;
@@ -67,7 +69,6 @@ class Segment : public std::enable_shared_from_this<Segment> {
   uint64_t writes_ LACUNA_GUARDED_BY(mutex_) = 0;                    // Those that have ended.
   uint64_t synced_writes_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t failures_ LACUNA_GUARDED_BY(mutex_) = 0;
-  Status last_failure_ LACUNA_GUARDED_BY(mutex_);
   // The last process may have died between making the file and syncing the folder.
   bool name_synced_ LACUNA_GUARDED_BY(mutex_) = false;
 };

@@ -135,6 +135,10 @@ class SparseFile {
   // Makes all that is written durable. A failure turns what was not yet durable into holes.
   Status Sync();
   void StartSync() { file_->StartSync(); }
+  // Turns into holes now what a failed sync of its segment has lost, so that a fill fetches it.
+  void DropLostWrites() {
+    if (file_->SyncWillFail()) std::ignore = Sync();
+  }
 
   // The two halves of a transaction, which the caller runs one at a time. Stage adds to `update`,
   // and fails if something to hold is not durable. Finish must follow it either way.

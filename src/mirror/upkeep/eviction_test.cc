@@ -49,6 +49,35 @@ TEST_F(EvictionTest, TheColdestOfTooManySmallFilesGoThoughTheBudgetHasRoom) {
   EXPECT_EQ(Lacking(hot), 0);
 }
 
+TEST_F(EvictionTest, ALoopThatIsAFifthOverTheBudgetKeepsMostOfItself) {
+  std::vector<TestFile> days;
+  days.reserve(12);
+  for (int day = 0; day < 12; ++day) days.push_back(File(day));
+  for (const int queries_a_day : {1, 3}) {
+    ASSERT_OK(mirror_->Evict({}));
+    uint64_t fetched = 0;
+    for (int lap = 0; lap < 5; ++lap) {
+      fetched = 0;
+      for (const TestFile& day : days) {
+        for (int query = 0; query < queries_a_day; ++query) fetched += Fetches(day);
+      }
+    }
+    EXPECT_LE(fetched, 6 * kChunks) << queries_a_day;
+  }
+}
+
+TEST_F(EvictionTest, AnEvictedChunkThatComesIntoUseAgainStays) {
+  const TestFile old = File(0);
+  Fetches(old);
+  Sweep(2 * kBudgetFiles);
+  uint64_t fetched = 0;
+  for (int round = 0; round < 8; ++round) {
+    fetched += Fetches(old);
+    Sweep(3);
+  }
+  EXPECT_LE(fetched, 2 * kChunks);
+}
+
 TEST_F(EvictionTest, HotSetSurvivesASweepOfThreeBudgetsAndARestart) {
   const std::vector<TestFile> hot = {File(0), File(1), File(2), File(3)};
   for (int round = 0; round < 2; ++round) {
