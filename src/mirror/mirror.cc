@@ -66,6 +66,19 @@ Result<OpenFolder> OpenStores(FileSystem& file_system, const Options& options) {
   return opened;
 }
 
+// It sets the bits that differ from most, and passes over eight that don't at a time.
+std::vector<bool> BitsOf(const FileRow& row, size_t chunks) {
+  const bool most = row.held.chunks > chunks / 2;
+  std::vector<bool> bits(chunks, most);
+  for (size_t first = 0; first < chunks; first += 8) {
+    if (row.map[first / 8] == (most ? '\xff' : '\0')) continue;
+    for (size_t index = first; index < std::min(first + 8, chunks); ++index) {
+      bits[index] = row.Holds(index);
+    }
+  }
+  return bits;
+}
+
 class Reservation {
  public:
   Reservation(Parts& parts, uint64_t bytes, uint64_t tenant)
@@ -106,9 +119,10 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
            DescriptorCache(file_system, options.descriptors_max, options.io_threads_max,
                            options.frees_whole_extents)},
       derived(file_system, options.folder / "partials"),
-      clock(presence.totals().clock,
-            options.half_life_budgets * static_cast<double>(folder.budget_bytes)),
-      files(disk, presence, options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
+      clock(presence.totals().clock, options.half_life_budgets, folder.budget_bytes),
+      segments(file_system, disk.descriptors, disk.folder, presence, options.own_small_files_max),
+      files(disk, presence, segments,
+            options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
       pages(presence, clock, options.cache_bytes / kPageCacheShare),
       recorder(disk, presence, pinned, files, pages, clock, options.io_threads_max),
       evictor(presence, pins, files, recorder, clock),
@@ -117,7 +131,7 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
              options.budget_bytes ? Budget::Kind::kGiven : Budget::Kind::kDefault, disk, presence,
              pins, pinned, derived, files, pages, recorder, evictor, survey, clock),
       tenancy(budget, options.room_wait),
-      janitor(options, disk, presence, pinned, files, pages, recorder, budget),
+      janitor(options, disk, presence, pinned, segments, files, pages, recorder, budget),
       errands(options.tidy_interval > Duration::zero()) {}
 
 Mirror::Mirror(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -255,7 +269,9 @@ Result<EvictReport> Mirror::Evict(const EvictRequest& request) {
   parts_->errands.Finish();
   return parts_->recorder.Healing([&]() -> Result<EvictReport> {
     LACUNA_TRY(parts_->janitor.ScanOnce());
-    return parts_->budget.Evict(request);
+    LACUNA_ASSIGN(const EvictReport report, parts_->budget.Evict(request));
+    LACUNA_TRY(parts_->segments.RemoveEmptied());
+    return report;
   });
 }
 
@@ -313,9 +329,8 @@ Result<std::vector<FilePresence>> Mirror::Presence(const std::string& table) {
     for (const FileRow& row : rows) {
       const size_t chunks = size_t{row.row_groups} * row.leaves;
       if ((chunks + 7) / 8 != row.map.size()) continue;
-      std::vector<bool> map(chunks);
-      for (size_t index = 0; index < chunks; ++index) map[index] = row.Holds(index);
-      files.push_back({row.name.id, row.row_groups, row.leaves, row.held, std::move(map)});
+      files.push_back(
+          {row.name.id, row.row_groups, row.leaves, row.held, BitsOf(row, chunks), row.layout});
     }
     return files;
   });
