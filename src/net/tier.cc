@@ -571,10 +571,18 @@ void Tier::ConnectAhead(const Limit& limit) {
   if (!roster.ok()) return;
   Origins& origins = state_->origins;
   std::vector<Task<>> dials;
-  for (const Address& origin : (*roster)->addresses) {
-    if (origins.IsConnected(origin)) continue;
+  const auto dial = [&](const Address& origin) {
     dials.push_back(origins.ConnectAhead(origin, {.deadline = limit.deadline, .stop = limit.stop}));
+  };
+  std::vector<Address> well;
+  for (const Address& origin : (*roster)->addresses) {
+    if (!origins.IsConnected(origin)) dial(origin);
+    if (origins.IsWell(origin)) well.push_back(origin);
   }
+  // A large download begins on many connections at once.
+  const size_t open = origins.CountConnections();
+  while (!well.empty() && open + dials.size() < kFarConnections)
+    dial(well[dials.size() % well.size()]);
   if (!dials.empty()) static_cast<void>(RunHere(All(std::move(dials))));
 }
 
