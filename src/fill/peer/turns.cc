@@ -96,8 +96,7 @@ size_t Turns::SiteBatches(bool reading) const {
 }
 
 uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
-  // The uplink may prove narrow, so most of the list is left for fewer lanes.
-  if (lanes_.opening()) return static_cast<uint64_t>(tuning_.share_bytes_min);
+  if (lanes_.opening()) return tuning_.opening_batch_bytes;
   const auto mean_bytes = static_cast<double>(wants_.mean_cost());
   // What one round leaves over may need a new connection, with a slow start of its own.
   auto lanes = static_cast<double>(lanes_.width());

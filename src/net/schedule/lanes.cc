@@ -283,7 +283,6 @@ void Lanes::Tick(const Company& company) {
   }
   for (auto lane = lanes_.begin(); lane != lanes_.end();) Judge(lane++, company);
   for (auto lane = lanes_.begin(); lane != lanes_.end();) Settle(lane++);
-  MoveStragglers();
   if (now >= dispatch_at_) Dispatch();
   TryAnother(company);
 }
@@ -353,33 +352,6 @@ void Lanes::Settle(LaneAt hedge) {
     }
   }
   if (!contested) hedge->purpose = Lane::Purpose::kFirst;
-}
-
-// From afar, a connection that is new or has lost packets needs many round trips to gain speed. Its
-// pieces come sooner on one that has just ended a quick lane, and has been given nothing else.
-void Lanes::MoveStragglers() {
-  const Deadline now = carrier_.now();
-  const Duration round_trip = carrier_.RoundTrip();
-  if (!IsFar() || opening() || IsHeld() || last_.bytes < tuning_.share_bytes_min / 4 ||
-      lanes_.empty() || now - lanes_.back().started_at < round_trip ||
-      now - last_.ended_at > tuning_.meeting_round_trips * round_trip)
-    return;
-  const double quick_rate = last_.bytes / last_.seconds;
-  const Sample last = last_;
-  size_t moved = 0;
-  for (auto next = lanes_.begin(); next != lanes_.end() && moved < warm();) {
-    const auto lane = next++;
-    const bool straggles =
-        Age(*lane) > 3 * Seconds(round_trip) && !lane->silent &&
-        BytesLeft(*lane) > 2 * Seconds(round_trip) * quick_rate / tuning_.slow_factor &&
-        tuning_.slow_factor * MeanRate(*lane) < quick_rate;
-    if (!straggles || lane->purpose != Lane::Purpose::kFirst || lane->manner.spare) continue;
-    Finish(lane);
-    ++moved;
-  }
-  // Only another quick lane can cause more moves.
-  if (moved > 0)
-    last_ = {last.bytes, last.seconds, now - (tuning_.meeting_round_trips * round_trip)};
 }
 
 // A slow origin looks the same as this node's own slow link, until another is tried beside it.

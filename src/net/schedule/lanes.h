@@ -131,7 +131,6 @@ class Lanes {
   void Measure(Lane& lane, Duration step);
   void Judge(LaneAt lane, const Company& company);
   void Settle(LaneAt hedge);
-  void MoveStragglers();
   void TryAnother(const Company& company);
   void Release(Lane& lane);
   void Finish(LaneAt lane);

@@ -147,6 +147,8 @@ LACUNA_KNOB(size_t, width_max, 64)
 // up to width_max. It then keeps as many as its rate needs. journal/far-start.md has the numbers.
 LACUNA_KNOB(int, opening_round_trips, 12)
 LACUNA_KNOB(uint64_t, bytes_per_opening_lane, uint64_t{10} << 20U)
+// The uplink may prove narrow, so a first batch leaves part of those bytes for fewer lanes.
+LACUNA_KNOB(uint64_t, opening_batch_bytes, 4'400'000)
 // A slow start takes a round trip less for each doubling of the connections that share the bytes.
 LACUNA_KNOB(uint64_t, far_bytes_per_origin, uint64_t{64} << 10U)
 // Up to this much is in before a new connection would have been of use.
