@@ -216,6 +216,7 @@ class RunningOrigin final : public Origin {
     const net::ServerOptions server{.listen = options.listen,
                                     .tls = options.tls,
                                     .io_threads = options.threads,
+                                    .bulk_threads = options.threads,
                                     .blocking_threads_max = router_.blocking_threads_needed()};
     const net::AsyncHandler handler{[this](auto& exchange) { return router_.Serve(exchange); }};
     LACUNA_ASSIGN(server_, net::HttpServer::Start(server, handler));

@@ -79,6 +79,7 @@ net::Task<> TlsLink::Trade() {
   const net::Executor executor = co_await boost::asio::this_coro::executor;
   stream_->Detach();
   stream_->Attach(executor);
+  stream_->SetBulk();
   writable_ = net::Signal(executor);
   std::vector<net::Task<>> halves;
   halves.push_back(Read());

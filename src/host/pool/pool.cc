@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <utility>
 
+#include "base/deference.h"
 #include "base/parallel.h"
 #include "host/worker/grant.h"
 #include "net/transport/link_queue.h"
@@ -166,6 +167,8 @@ void WorkerPool::GiveBack(WorkerPtr worker) {
   if (worker->jobs_done > 0 && worker->idle_since - worker->busy_since < kSmallQueryTimeMax) {
     net::LinkQueue::OfProcess().KeepShortUntil(After(kSmallQueriesExpectedFor));
   }
+  if (worker->jobs_done > 0 && worker->idle_since - worker->busy_since < RightOfWay::kYouth)
+    Deference::OfProcess().DeferUntil(After(kSmallQueriesExpectedFor));
   if (keep && !worker->condemned.stop_requested()) {
     // It may still be freeing its query's memory.
     worker->grant_bytes = UINT64_MAX;
@@ -185,15 +188,33 @@ void WorkerPool::GiveWayLocked() {
     return now - worker->busy_since >= RightOfWay::kOldAge;
   };
   const auto old = static_cast<size_t>(std::ranges::count_if(busy_, is_old));
-  const bool contended = old > 0 && old * settings_.engine.threads >= cores_;
+  const bool contended =
+      old > 0 && old * settings_.engine.threads >= cores_ && !Deference::OfProcess().deferring();
   const bool still =
       right_of_way_.StandStill(contended ? busy_.back()->busy_since : Deadline(), now);
   for (const WorkerPtr& worker : busy_) Hold(*worker, still && is_old(worker));
+  NameBulkWorkersLocked();
+}
+
+// A query that has the host to itself keeps its priority, even if a small one came before it.
+void WorkerPool::NameBulkWorkersLocked() {
+  const Deadline now = Clock::now();
+  if (busy_.size() > 1) overlap_expected_until_ = now + kSmallQueriesExpectedFor;
+  Deference& deference = Deference::OfProcess();
+  std::vector<pid_t> bulk;
+  if (now < overlap_expected_until_ || deference.has_bulk_sections()) {
+    for (const WorkerPtr& worker : busy_) {
+      if (!worker->killed && now - worker->busy_since >= RightOfWay::kYouth)
+        bulk.push_back(worker->process->pid());
+    }
+  }
+  deference.SetBulkProcesses(std::move(bulk));
 }
 
 void WorkerPool::KillLocked(const WorkerPtr& worker) {
   worker->process->Kill();
   if (std::exchange(worker->killed, true)) return;
+  NameBulkWorkersLocked();  // Others wait for its memory.
   worker->memory_bytes = 0;
   ending_.push_back({worker, std::exchange(worker->recent, {}).bytes(), After(RecentPeak::kSpan)});
 }

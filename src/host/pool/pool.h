@@ -127,6 +127,7 @@ class WorkerPool {
   Loan LendLocked(WorkerPtr worker, Turn turn) LACUNA_REQUIRES(mutex_);
   void GiveBack(WorkerPtr worker);
   void GiveWayLocked() LACUNA_REQUIRES(mutex_);
+  void NameBulkWorkersLocked() LACUNA_REQUIRES(mutex_);
   void KillLocked(const WorkerPtr& worker) LACUNA_REQUIRES(mutex_);
   void RetireLocked(WorkerPtr worker) LACUNA_REQUIRES(mutex_);
   void Supervise(const std::stop_token& stop);
@@ -163,6 +164,7 @@ class WorkerPool {
   uint64_t resting_bytes_ LACUNA_GUARDED_BY(mutex_) = 0;  // That, when last no query ran.
   bool watching_ LACUNA_GUARDED_BY(mutex_) = false;
   RightOfWay right_of_way_ LACUNA_GUARDED_BY(mutex_);
+  Deadline overlap_expected_until_ LACUNA_GUARDED_BY(mutex_);
   PoolUsage usage_ LACUNA_GUARDED_BY(mutex_);
   std::jthread supervisor_;
 };

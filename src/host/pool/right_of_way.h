@@ -1,6 +1,7 @@
 // Decides when long queries stand still, so that a new one has the cores to itself.
 //
-// A lower priority would also make them yield to every other program on the machine.
+// It is for the times when base/deference.h does not apply: the host lacks the right to use idle
+// priority, or other programs keep the machine busy.
 #pragma once
 
 #include <algorithm>

@@ -41,6 +41,10 @@ class AsyncExchange {
   // Replaces ServerOptions::stall_timeout for the rest of this exchange.
   virtual void SetStallTimeout(std::chrono::milliseconds timeout) = 0;
 
+  // Runs a task that writes a large body on one of the server's bulk threads, if it has any, so
+  // that no small request waits behind it. The task must use nothing that belongs to this thread.
+  virtual Task<Status> InBulk(Task<Status> write_body) = 0;
+
   // Run on one of the server's threads for blocking work, and return when that has ended.
   virtual Task<> Offload(std::function<void()> work) = 0;
   virtual Task<> RunBlocking(const Handler& handler) = 0;

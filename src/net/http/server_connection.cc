@@ -6,10 +6,13 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/use_awaitable.hpp>
 #include <exception>
 #include <future>
 #include <optional>
 
+#include "base/deference.h"
 #include "base/descriptors.h"
 #include "base/text.h"
 #include "net/http/codec.h"
@@ -22,6 +25,8 @@ using Event = MessageReader::Event;
 // To keep a connection, it is worth reading this much of a body that the handler did not want.
 constexpr uint64_t kDrainBytesMax = 1 << 20;
 constexpr uint64_t kEarlyBodyBytesMax = 16 << 10;
+// A server cannot tell when the next small request will come, so it always expects one.
+constexpr Duration kDeferenceAfterReplyBegins = std::chrono::seconds(5);
 constexpr auto kLinger = std::chrono::seconds(2);
 
 Response Plain(int status, std::string text) {
@@ -169,6 +174,28 @@ class ServerExchange final : public AsyncExchange {
     LACUNA_CO_TRY(co_await Flush());
     finished_ = true;
     co_return Status();
+  }
+
+  Task<Status> InBulk(Task<Status> write_body) override {
+    if (!server_.bulk) co_return co_await std::move(write_body);
+    Deference::OfProcess().DeferUntil(After(kDeferenceAfterReplyBegins));
+    std::exception_ptr thrown;
+    Status written;
+    const auto write = [&]() -> Task<> {
+      stream_.Attach(*server_.bulk);
+      stream_.SetBulk();
+      try {
+        written = co_await std::move(write_body);
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+      stream_.Detach();
+    };
+    stream_.Detach();
+    co_await boost::asio::co_spawn(*server_.bulk, write(), boost::asio::use_awaitable);
+    stream_.Attach(co_await boost::asio::this_coro::executor);
+    if (thrown) std::rethrow_exception(thrown);
+    co_return written;
   }
 
   Task<> Offload(std::function<void()> work) override {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <stop_token>
 
 #include "base/thread_pool.h"
@@ -19,6 +20,7 @@ struct ServerContext {
   const AsyncHandler& handler;
   ThreadPool& pool;
   std::atomic<uint64_t>& requests;
+  std::optional<Executor> bulk;  // for this connection's large replies
 };
 
 // Returns when the connection is of no more use. Handlers get `gone` as their stop token.

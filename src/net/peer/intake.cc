@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <utility>
 
+#include "base/deference.h"
 #include "base/parallel.h"
 
 namespace lacuna::net {
@@ -20,8 +21,9 @@ constexpr size_t kThreadsMax = 8;
 
 }  // namespace
 
-Intake::Intake(const Executor& executor)
+Intake::Intake(const Executor& executor, Kind kind)
     : executor_(executor),
+      kind_(kind),
       timer_(executor),
       workers_(std::clamp<size_t>(CoreCount(), 2, kThreadsMax)) {}
 
@@ -60,7 +62,11 @@ void Intake::Work(std::vector<Arrival> batch) const {
   std::vector<std::string> messages;
   messages.reserve(batch.size());
   for (Arrival& arrival : batch) messages.push_back(std::move(arrival.bytes));
-  std::vector<HashedBytes> hashed = HashedBytes::Each(std::move(messages));
+  std::vector<HashedBytes> hashed;
+  {
+    const BulkSection section(kind_ == Kind::kBulk);
+    hashed = HashedBytes::Each(std::move(messages));
+  }
 
   std::vector<std::function<void()>> reports;
   uint64_t unreported_bytes = 0;

@@ -27,7 +27,9 @@ class Intake {
     kThrifty  // It waits some milliseconds for others, since many hash faster than one.
   };
 
-  explicit Intake(const Executor& executor);
+  enum class Kind : uint8_t { kUrgent, kBulk };  // See base/deference.h.
+
+  explicit Intake(const Executor& executor, Kind kind = Kind::kUrgent);
 
   void Add(Arrival arrival, Pace pace);
   // As ThreadPool::Stop().
@@ -39,6 +41,7 @@ class Intake {
   void Work(std::vector<Arrival> batch) const;
 
   const Executor executor_;
+  const Kind kind_;
   boost::asio::steady_timer timer_;
   std::vector<Arrival> gathered_;
   uint64_t bytes_ = 0;

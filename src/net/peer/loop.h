@@ -64,7 +64,7 @@ class PeerLoop {
 
   Crew crew_{LinkThreadsMax()};
   ThreadPool origin_{kOriginThreadsMax};
-  Intake intake_{crew_.executor()};
+  Intake intake_{crew_.executor(), Intake::Kind::kBulk};
   Intake small_intake_{crew_.executor()};
   ThreadPool serve_{ServeThreadsMax()};
   std::vector<Job> gathered_;

@@ -10,6 +10,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/deference.h"
 #include "net/tls/x509.h"
 
 namespace lacuna::net {
@@ -190,7 +191,7 @@ bool Channel::has_buffered_input() const {
   return read_failure_ || (ssl_ && SSL_has_pending(ssl_.get()) == 1);
 }
 
-Result<size_t> Channel::Read(std::span<char> buffer, uint64_t expected) {
+Result<size_t> Channel::Read(std::span<char> buffer, uint64_t expected, bool is_bulk) {
   if (read_failure_) return *read_failure_;
   if (!ssl_) {
     const ssize_t received = recv(socket_.fd(), buffer.data(), buffer.size(), 0);
@@ -201,14 +202,16 @@ Result<size_t> Channel::Read(std::span<char> buffer, uint64_t expected) {
   LACUNA_TRY(CheckPeerStillValid());
   ERR_clear_error();
   size_t filled = 0;
-  do {
-    size_t received = 0;
-    if (SSL_read_ex(ssl_.get(), buffer.data() + filled, buffer.size() - filled, &received) != 1) {
-      if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ) read_failure_ = TlsFailure();
-      break;
-    }
-    filled += received;
-  } while (filled < buffer.size() && (filled < expected || has_buffered_input()));
+  bool ok = true;
+  {
+    const BulkSection section(is_bulk);
+    do {
+      size_t received = 0;
+      ok = SSL_read_ex(ssl_.get(), buffer.data() + filled, buffer.size() - filled, &received) == 1;
+      filled += received;
+    } while (ok && filled < buffer.size() && (filled < expected || has_buffered_input()));
+  }
+  if (!ok && SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ) read_failure_ = TlsFailure();
   // The bytes before a failure are good, so it waits for the next call.
   if (filled == 0 && read_failure_) return *read_failure_;
   return filled;
@@ -249,8 +252,9 @@ Status Channel::Encode(Unwritten& unwritten, std::string& out) {
   return ok ? Status() : read_failure_.value_or(TlsFailure());
 }
 
-Result<size_t> Channel::Write(Unwritten& unwritten) {
+Result<size_t> Channel::Write(Unwritten& unwritten, bool is_bulk) {
   LACUNA_TRY(CheckPeerStillValid());
+  const BulkSection section(is_bulk);
   // The kernel's work is by the packet, and each call would otherwise end with a short one.
   const auto flags = [&] { return unwritten.empty() ? 0 : MSG_MORE; };
   LACUNA_ASSIGN(size_t total, SendBacklog(flags()));

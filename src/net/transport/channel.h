@@ -49,12 +49,13 @@ class Channel {
 
   // True when done. Otherwise wait until writable if has_backlog(), or else until readable.
   Result<bool> Handshake();
+  // With `is_bulk`, these two work in a BulkSection (base/deference.h).
   // Zero means: wait until readable.
   // It goes on past one system call only while it has fewer than `expected` bytes.
-  Result<size_t> Read(std::span<char> buffer, uint64_t expected = 0);
+  Result<size_t> Read(std::span<char> buffer, uint64_t expected = 0, bool is_bulk = false);
   // Returns how many bytes the kernel took. While has_backlog(), wait until writable and call
   // again.
-  Result<size_t> Write(Unwritten& unwritten);
+  Result<size_t> Write(Unwritten& unwritten, bool is_bulk = false);
 
   bool has_backlog() const { return backlog_sent_ < backlog_.size(); }
   bool has_buffered_input() const;

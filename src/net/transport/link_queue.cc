@@ -115,9 +115,11 @@ void LinkQueue::EndPeriod(Deadline now) {
   }
 }
 
+bool Inflow::IsLarge(uint64_t expected) const { return total_bytes_ + expected > kSmallFlowBytes; }
+
 void Inflow::Received(size_t bytes, uint64_t expected) {
   total_bytes_ += bytes;
-  if (total_bytes_ + expected <= kSmallFlowBytes) {
+  if (!IsLarge(expected)) {
     LinkQueue::OfProcess().Count(bytes);
     // Until a reply has said how long it is, it may be another large one.
     if (expected > 0) Limit(std::nullopt);

@@ -79,6 +79,8 @@ class Inflow {
   void SetBetweenHosts() { between_hosts_ = true; }
   // What comes next is another reply, which may be small.
   void Restart() { total_bytes_ = 0; }
+  // Whether it is too long for a small query, with `expected` more bytes.
+  bool IsLarge(uint64_t expected) const;
   // `expected` more are known to be on their way.
   void Received(size_t bytes, uint64_t expected);
 

@@ -72,6 +72,7 @@ class Stream::Impl {
 
   Channel channel;
   Crew* crew = nullptr;
+  bool is_bulk = false;
   bool drained = false;
   uint64_t expected = 0;
   std::optional<Readiness> readiness;
@@ -116,6 +117,7 @@ void Stream::Detach() {
   impl_->readiness.reset();
   impl_->inflow.Restart();
   impl_->expected = 0;
+  impl_->is_bulk = false;
 }
 
 void Stream::Attach(const Executor& executor) {
@@ -125,12 +127,16 @@ void Stream::Attach(const Executor& executor) {
 
 void Stream::SetBetweenHosts() { impl_->inflow.SetBetweenHosts(); }
 
+void Stream::SetBulk() { impl_->is_bulk = true; }
+
 void Stream::Expect(uint64_t bytes) { impl_->expected = bytes; }
 
 Task<Result<size_t>> Stream::ReadSome(std::span<char> buffer, Deadline deadline) {
   LACUNA_CHECK(!buffer.empty());
   Impl& impl = *impl_;
-  const auto read = [&] { return impl.channel.Read(buffer, impl.expected); };
+  const bool is_bulk = impl.crew != nullptr && impl.inflow.IsLarge(impl.expected) &&
+                       std::min<uint64_t>(buffer.size(), impl.expected) >= kBulkBytesMin;
+  const auto read = [&] { return impl.channel.Read(buffer, impl.expected, is_bulk); };
   if (impl.drained) co_await impl.Gather(deadline);
   // After a timeout it looks once more: this thread may have been the one that was busy.
   for (bool in_time = true;; in_time = co_await impl_->readiness->Readable(deadline)) {
@@ -153,7 +159,8 @@ Task<Status> Stream::WaitReadable(Deadline deadline) {
 Task<Status> Stream::Write(std::span<const std::string_view> pieces,
                            std::chrono::milliseconds stall_timeout, Deadline deadline) {
   Unwritten unwritten(pieces);
-  const auto write = [&] { return impl_->channel.Write(unwritten); };
+  const bool is_bulk = impl_->is_bulk && !pieces.empty() && pieces.back().size() >= kBulkBytesMin;
+  const auto write = [&] { return impl_->channel.Write(unwritten, is_bulk); };
   Deadline stalled = Sooner(deadline, stall_timeout);
   while (true) {
     LACUNA_CO_ASSIGN(const size_t sent, impl_->Aside(write));

@@ -44,6 +44,9 @@ class Stream {
   const Socket& socket() const;
   // See LinkQueue.
   void SetBetweenHosts();
+  // Lets its large writes run at idle priority (base/deference.h), as a crew's large reads do.
+  // Detach() ends that.
+  void SetBulk();
 
   // Reads at least one byte. The end of the stream is the error "closed".
   Task<Result<size_t>> ReadSome(std::span<char> buffer, Deadline deadline);

@@ -17,6 +17,7 @@ namespace lacuna::origin {
 namespace {
 
 constexpr size_t kSendBytes = 256 << 10;
+constexpr uint64_t kSmallReplyBytesMax = uint64_t{2} << 20U;
 constexpr Duration kColdSendInterval = std::chrono::seconds(1);
 // The link itself may wait two seconds for its turn.
 constexpr Duration kLinkWaitMax = std::chrono::seconds(3);
@@ -389,8 +390,10 @@ net::Task<Status> Downloads::ReadRanges(net::AsyncExchange& exchange, const net:
   const std::string preamble = net::EncodePresence(present);
   reply_bytes += preamble.size();
   net::ResponseHead head{.content_length = reply_bytes};
-  co_return co_await SendStream(exchange, std::move(head),
-                                WriteRanges(exchange, route.table, preamble, ranges, cold.get()));
+  net::Task<Status> write = WriteRanges(exchange, route.table, preamble, ranges, cold.get());
+  // A read from the bucket belongs to this thread.
+  if (reply_bytes > kSmallReplyBytesMax && !cold) write = exchange.InBulk(std::move(write));
+  co_return co_await SendStream(exchange, std::move(head), std::move(write));
 }
 
 net::Task<Status> Downloads::GetFile(net::AsyncExchange& exchange, const net::Route& route,
