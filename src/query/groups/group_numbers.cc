@@ -28,12 +28,21 @@ using NumberMap = boost::unordered_flat_map<Key, uint32_t, Hash, std::equal_to<>
 
 using Wide = std::pair<uint64_t, uint64_t>;
 
+// 2^64 over the golden ratio. The high bits of its multiples are spread evenly.
+constexpr uint64_t kSpreader = 0x9e3779b97f4a7c15;
+constexpr int kRecentBits = 12;
+constexpr size_t kRunRowsMin = 16;
+
+struct Recent {
+  uint64_t name = 0;
+  uint32_t number = kUnseen;
+};
+
 struct HashOfText {
   size_t operator()(const string_t& text) const {
     if (!text.IsInlined()) return duck::Hash(text);
     const auto [head, tail] = std::bit_cast<std::array<uint64_t, 2>>(text);
-    return (head * 0x9e3779b97f4a7c15) ^
-           std::rotl(tail * 0xc2b2ae3d27d4eb4f, 32);  // The map mixes it.
+    return (head * kSpreader) ^ std::rotl(tail * 0xc2b2ae3d27d4eb4f, 32);  // The map mixes it.
   }
 };
 
@@ -91,6 +100,7 @@ class GroupNumbers::Key::Of final : public Key {
       : text_(duck::BufferAllocator::Get(context)),
         numbers_(typename Map::allocator_type(context)),
         by_entry_(context),
+        recent_(context),
         kept_(context),
         is_null_(context) {}
 
@@ -103,8 +113,12 @@ class GroupNumbers::Key::Of final : public Key {
       std::ranges::fill(out, NumberAt(0));
     } else if (OpenDictionary(values)) {
       NumberCodes(out);
+    } else if (StartsWithRun(out.size())) {
+      NumberRuns(out);
+    } else if constexpr (std::is_same_v<Name, uint64_t>) {
+      NumberWords(out);
     } else {
-      NumberValues(out);
+      for (size_t row = 0; row < out.size(); ++row) out[row] = NumberAt(row);
     }
   }
 
@@ -136,6 +150,7 @@ class GroupNumbers::Key::Of final : public Key {
     numbers_.clear();
     text_.Reset();
     dictionary_.clear();
+    recent_.clear();
     kept_.clear();
     is_null_.clear();
     null_ = kUnseen;
@@ -198,19 +213,45 @@ class GroupNumbers::Key::Of final : public Key {
     }
   }
 
-  // A bucket of time is mostly the same as in the row before.
-  void NumberValues(std::span<uint32_t> out) {
-    if (rows_.sel->IsSet() || !rows_.validity.AllValid()) {
-      for (size_t row = 0; row < out.size(); ++row) out[row] = NumberAt(row);
-      return;
+  // The map is slower than a look at the one place where a value was last seen.
+  void NumberWords(std::span<uint32_t> out) {
+    recent_.resize(size_t{1} << kRecentBits);
+    Recent* const recent = recent_.data();
+    const T* const values = &ValueAt(0);
+    const duck::sel_t* const places = rows_.sel->data();
+    const bool has_nulls = !rows_.validity.AllValid();
+    for (size_t row = 0; row < out.size(); ++row) {
+      const size_t place = places != nullptr ? places[row] : row;
+      if (has_nulls && !rows_.validity.RowIsValidUnsafe(place)) {
+        out[row] = null_ != kUnseen ? null_ : NumberAt(row);
+        continue;
+      }
+      const uint64_t name = Identity(values[place]);
+      Recent& seen = recent[((name ^ (name >> 32)) * kSpreader) >> (64 - kRecentBits)];
+      if (seen.name != name || seen.number == kUnseen) [[unlikely]]
+        seen = {name, NumberAt(row)};
+      out[row] = seen.number;
     }
+  }
+
+  // As a bucket of time does, or the key by which the table is sorted.
+  bool StartsWithRun(size_t rows) const {
+    return !rows_.sel->IsSet() && rows_.validity.AllValid() &&
+           EndOfRun(0, std::min(rows, kRunRowsMin)) == kRunRowsMin;
+  }
+
+  size_t EndOfRun(size_t row, size_t rows) const {
     const T* values = &ValueAt(0);
-    for (size_t row = 0; row < out.size();) {
-      const uint32_t number = NumberAt(row);
-      const Name name = Identity(values[row]);
-      do {
-        out[row++] = number;
-      } while (row < out.size() && Identity(values[row]) == name);
+    const Name name = Identity(values[row]);
+    return std::find_if(values + row, values + rows,
+                        [&](const T& value) { return Identity(value) != name; }) -
+           values;
+  }
+
+  void NumberRuns(std::span<uint32_t> out) {
+    for (size_t row = 0, end = 0; row < out.size(); row = end) {
+      end = EndOfRun(row, out.size());
+      std::fill(&out[row], out.data() + end, NumberAt(row));
     }
   }
 
@@ -221,6 +262,7 @@ class GroupNumbers::Key::Of final : public Key {
   std::vector<uint32_t>* first_rows_ = nullptr;
   std::string dictionary_;
   CountedVector<uint32_t> by_entry_;
+  CountedVector<Recent> recent_;
   CountedVector<T> kept_;           // by group
   CountedVector<uint8_t> is_null_;  // by group
 };

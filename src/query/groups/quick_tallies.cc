@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <limits>
 #include <memory>
 #include <optional>
 
@@ -225,25 +226,34 @@ template <typename Stored, bool kLeast,
           typename T = std::conditional_t<std::is_integral_v<Stored>, int64_t, double>>
 class ExtremeTally final : public NumberTally<T> {
  public:
-  using NumberTally<T>::NumberTally;
   // The engine's.
   struct alignas(uint64_t) State {
     Stored value;
     bool is_set;
   };
 
- private:
-  static bool IsAbove(Stored one, Stored other) {
-    if constexpr (std::is_integral_v<Stored>) return one > other;
-    return !(one <= other) && !std::isnan(other);
+  // The engine ignores the value of a state that is not set, so that can be the worst of all.
+  ExtremeTally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
+      : NumberTally<T>(context, call, values) {
+    this->template blank<State>().value = kLeast ? kMost : kLowest;
   }
 
+ private:
+  using Limits = std::numeric_limits<Stored>;
+  static constexpr Stored kMost = Limits::has_infinity ? Limits::infinity() : Limits::max();
+  static constexpr Stored kLowest = Limits::has_infinity ? -Limits::infinity() : Limits::min();
+
+  // A branch would often be mispredicted, since most groups have few rows.
   static void Offer(State& state, T number) {
     const auto value = static_cast<Stored>(number);
-    if (!state.is_set || (kLeast ? IsAbove(state.value, value) : IsAbove(value, state.value))) {
-      state.value = value;
-      state.is_set = true;
+    const Stored old = state.value;
+    Stored best = kLeast ? std::min(old, value) : std::max(old, value);
+    if constexpr (!std::is_integral_v<Stored>) {
+      if (std::isunordered(old, value)) [[unlikely]]
+        best = !state.is_set || !std::isnan(kLeast ? value : old) ? value : old;
     }
+    state.value = best;
+    state.is_set = true;
   }
 
   // Empty if it takes the order of the values to tell.

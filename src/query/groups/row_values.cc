@@ -4,89 +4,39 @@
 #include <array>
 #include <bit>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 
-#include "duckdb/execution/expression_executor.hpp"
-#include "duckdb/planner/expression/bound_reference_expression.hpp"
-#include "query/counted.h"
-#include "query/groups/steps.h"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "query/groups/value_node.h"
 #include "query/simd/nulls.h"
+#include "query/types/expressions.h"
 
 namespace lacuna::query {
-
-using duck::PhysicalType;
-using format::Int128;
-using Kind = Step::Kind;
-
-class RowValues::Node {
- public:
-  Node(duck::ClientContext& context, const duck::Expression& own)
-      : expression(own),
-        step(StepOf(own)),
-        integers_(context),
-        doubles_(context),
-        valid_(context),
-        truth_(context) {}
-
-  // Room for the results, which `batch` then shows.
-  int64_t* NewIntegers(size_t count) { return Show(integers_, count, batch.numbers.integers); }
-  double* NewDoubles(size_t count) { return Show(doubles_, count, batch.numbers.doubles); }
-  uint8_t* NewValid(size_t count) { return Show(valid_, count, batch.numbers.valid); }
-  uint8_t* NewTruth(size_t count) { return Show(truth_, count, batch.truth); }
-
-  const duck::Expression& expression;
-  const Step step;
-  std::vector<Node*> operands;
-  std::unique_ptr<duck::ExpressionExecutor> executor;
-  duck::DataChunk engines_result;
-
-  struct {
-    duck::Vector* vector = nullptr;
-    std::optional<bool> has_numbers;
-    bool has_valid = false;  // `numbers.valid` is known
-    Numbers numbers;
-    std::optional<simd::Range> range;  // No integer is outside it.
-    const uint8_t* truth = nullptr;
-  } batch;
-
- private:
-  template <typename T>
-  static T* Show(CountedVector<T>& room, size_t count, std::span<const T>& shown) {
-    if (room.size() < count) room.resize(count);
-    shown = {room.data(), count};
-    return room.data();
-  }
-
-  static uint8_t* Show(CountedVector<uint8_t>& room, size_t count, const uint8_t*& shown) {
-    if (room.size() < count) room.resize(count);
-    shown = room.data();
-    return room.data();
-  }
-
-  CountedVector<int64_t> integers_;
-  CountedVector<double> doubles_;
-  CountedVector<uint8_t> valid_;
-  CountedVector<uint8_t> truth_;
-};
-
 namespace {
 
-struct WideRange {
-  bool IsWithin(simd::Range limits) const { return least >= limits.least && most <= limits.most; }
+using duck::ExpressionClass;
+using duck::PhysicalType;
 
-  Int128 least;
-  Int128 most;
-};
+// Empty unless the expression's value goes by just one column of its row.
+std::optional<size_t> OnlyColumnOf(const duck::Expression& expression) {
+  if (expression.return_type.IsNested() || expression.IsVolatile()) return std::nullopt;
+  std::set<size_t> columns;
+  ForEachReference(expression, [&](size_t column) { columns.insert(column); });
+  return columns.size() == 1 ? std::optional(*columns.begin()) : std::nullopt;
+}
 
-WideRange RangeOfResults(simd::Operator op, simd::Range left, simd::Range right) {
-  const Int128 least = left.least;
-  const Int128 most = left.most;
-  if (op == simd::Operator::kAdd) return {least + right.least, most + right.most};
-  if (op == simd::Operator::kSubtract) return {least - right.most, most - right.least};
-  const auto [low, high] =
-      std::minmax({least * right.least, least * right.most, most * right.least, most * right.most});
-  return {low, high};
+// Whether the engine gives each of its children every row, and then needs only their values.
+bool IsPlainCall(const duck::Expression& expression) {
+  const ExpressionClass kind = expression.GetExpressionClass();
+  bool is_plain = (kind == ExpressionClass::BOUND_FUNCTION || kind == ExpressionClass::BOUND_CAST ||
+                   kind == ExpressionClass::BOUND_COMPARISON) &&
+                  !expression.IsFoldable() && !expression.IsVolatile();
+  duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
+    is_plain = is_plain && !child.return_type.IsNested();
+  });
+  return is_plain;
 }
 
 template <typename Stored, typename T>
@@ -95,7 +45,7 @@ void Widen(const duck::UnifiedVectorFormat& from, size_t count, T* __restrict ou
   const duck::sel_t* codes = from.sel->data();
   if (codes == nullptr) {
     std::copy_n(values, count, out);
-  } else if constexpr (std::is_same_v<Stored, T>) {
+  } else if constexpr (std::is_same_v<Stored, T> && sizeof(T) == sizeof(int64_t)) {
     simd::Gather(values, {codes, count}, out);
   } else {
     for (size_t i = 0; i < count; ++i) out[i] = values[codes[i]];  // NOLINT(*-signed-char-misuse)
@@ -160,6 +110,17 @@ RowValues::Node& RowValues::Add(const duck::Expression& expression) {
   auto node = std::make_unique<Node>(context_, expression);
   for (const duck::Expression* operand : node->step.operands)
     node->operands.push_back(&Add(*operand));
+  node->only_column = OnlyColumnOf(expression);
+  if (IsPlainCall(expression)) {
+    duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
+      if (!child.IsFoldable()) node->inputs.push_back(&Add(child));
+    });
+    node->top = expression.Copy();
+    size_t input = 0;
+    duck::ExpressionIterator::EnumerateChildren(*node->top, [&](ExpressionPtr& child) {
+      if (!child->IsFoldable()) child = Reference(child->return_type, input++);
+    });
+  }
   by_expression_.emplace(key, node.get());
   return *nodes_.emplace_back(std::move(node));
 }
@@ -169,33 +130,13 @@ void RowValues::Open(duck::DataChunk& rows) {
   for (const auto& node : nodes_) node->batch = {};
 }
 
-duck::Vector& RowValues::VectorOf(Node& node) {
-  if (node.batch.vector != nullptr) return *node.batch.vector;
-  const duck::Expression& expression = node.expression;
-  if (expression.GetExpressionClass() == duck::ExpressionClass::BOUND_REF)
-    return rows_->data[expression.Cast<duck::BoundReferenceExpression>().index];
-  if (!node.executor) {
-    node.engines_result.Initialize(context_, {expression.return_type});
-    node.executor = std::make_unique<duck::ExpressionExecutor>(context_, expression);
-  }
-  node.engines_result.Reset();
-  node.executor->Execute(*rows_, node.engines_result);
-  return *(node.batch.vector = node.engines_result.data.data());
-}
-
 const Numbers* RowValues::NumbersOf(Node& node) {
-  if (!node.batch.has_numbers) {
-    const bool is_computed = node.step.kind != Kind::kEngines && Compute(node);
-    node.batch.has_valid |= is_computed;
-    if (!is_computed) node.batch.range.reset();
-    node.batch.has_numbers = is_computed || Load(node);
-  }
+  if (!node.batch.has_numbers) node.batch.has_numbers = IsComputed(node) || Load(node);
   return *node.batch.has_numbers ? &node.batch.numbers : nullptr;
 }
 
 const uint8_t* RowValues::ValidOf(Node& node) {
-  if (node.step.kind != Kind::kEngines) NumbersOf(node);
-  if (node.batch.has_valid) return node.batch.numbers.valid;
+  if (node.batch.has_valid || IsComputed(node)) return node.batch.numbers.valid;
   duck::UnifiedVectorFormat from;
   VectorOf(node).ToUnifiedFormat(rows_->size(), from);
   NoteNulls(node, from);
@@ -203,15 +144,16 @@ const uint8_t* RowValues::ValidOf(Node& node) {
 }
 
 const uint8_t* RowValues::TruthOf(Node& node) {
-  if (node.batch.truth != nullptr) return node.batch.truth;
+  if (node.batch.truth != nullptr || IsComputed(node)) return node.batch.truth;
   const size_t count = rows_->size();
   duck::UnifiedVectorFormat from;
   VectorOf(node).ToUnifiedFormat(count, from);
   NoteNulls(node, from);
   uint8_t* truth = node.NewTruth(count);
+  Widen<uint8_t>(from, count, truth);
+  // The engine leaves any byte in a null row.
   const uint8_t* valid = node.batch.numbers.valid;
-  for (size_t row = 0; row < count; ++row)
-    truth[row] = (from.data[from.sel->get_index(row)] != 0 ? 1 : 0) & (valid ? valid[row] : 1);
+  if (valid != nullptr) simd::Both({truth, count}, valid, truth);
   return truth;
 }
 
@@ -271,64 +213,6 @@ bool RowValues::Load(Node& node) {
     default:
       return false;
   }
-}
-
-simd::Range RowValues::RangeOf(Node& node) {
-  if (!node.batch.range) node.batch.range = simd::RangeOf(node.batch.numbers.integers);
-  return *node.batch.range;
-}
-
-bool RowValues::Compute(Node& node) {
-  if (!std::ranges::all_of(node.operands, [&](Node* one) { return NumbersOf(*one) != nullptr; }))
-    return false;
-  const size_t count = rows_->size();
-  const Numbers& first = node.operands.front()->batch.numbers;
-  const Numbers& last = node.operands.back()->batch.numbers;
-  Numbers& numbers = node.batch.numbers;
-  numbers.valid = first.valid != nullptr ? first.valid : last.valid;
-  if (last.valid != nullptr && last.valid != numbers.valid)
-    simd::Both({first.valid, count}, last.valid, node.NewValid(count));
-  if (first.doubles.empty()) return ComputeFromIntegers(node);
-  numbers.doubles = first.doubles;
-  return node.step.kind == Kind::kScale ||
-         simd::Apply(node.step.op, first.doubles, last.doubles.data(), numbers.valid,
-                     node.NewDoubles(count));
-}
-
-bool RowValues::ComputeFromIntegers(Node& node) {
-  const Step& step = node.step;
-  const simd::Integers values = node.operands[0]->batch.numbers.integers;
-  const simd::Range range = RangeOf(*node.operands[0]);
-  if (!WideRange{range.least, range.most}.IsWithin(step.operand_limits)) return false;
-  const auto admit = [&](WideRange results) {
-    node.batch.range = {static_cast<int64_t>(results.least), static_cast<int64_t>(results.most)};
-    return results.IsWithin(step.limits);
-  };
-  const int64_t constant = step.constant;
-  if (step.kind == Kind::kToDouble) {
-    simd::ToDoubles(values, static_cast<double>(constant), node.NewDoubles(values.size()));
-  } else if (step.kind == Kind::kArithmetic) {
-    Node& right = *node.operands[1];
-    if (!admit(RangeOfResults(step.op, range, RangeOf(right)))) return false;
-    simd::Apply(step.op, values, right.batch.numbers.integers.data(),
-                node.NewIntegers(values.size()));
-  } else if (step.kind == Kind::kScale) {
-    if (!admit(RangeOfResults(simd::Operator::kMultiply, range, {constant, constant})))
-      return false;
-    node.batch.numbers.integers = values;
-    if (constant != 1) simd::Scale(values, constant, node.NewIntegers(values.size()));
-  } else {
-    const int64_t base = range.least / constant * constant;
-    if (range.least < 0 || range.most - base >= simd::kSmallInteger) return false;
-    if (step.kind == Kind::kQuotient) {
-      node.batch.range = {range.least / constant, range.most / constant};
-      simd::Quotients(values, base, constant, node.NewIntegers(values.size()));
-    } else {
-      node.batch.range = {0, constant - 1};
-      simd::Remainders(values, base, constant, node.NewIntegers(values.size()));
-    }
-  }
-  return true;
 }
 
 }  // namespace lacuna::query

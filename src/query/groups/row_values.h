@@ -1,8 +1,9 @@
 // The values of some expressions for one batch of rows.
 //
-// Arithmetic on numbers runs here as vector instructions, on arrays of 64-bit values. Any other
-// step is the engine's. So is any batch in which a step might overflow, divide by zero or give a
-// NaN, so the values and the errors are always those that the engine would give.
+// - Arithmetic, comparisons, logic and CASE on numbers run here as vector instructions (steps.h).
+// - Any other expression of one column is computed once for each entry of that column's dictionary.
+// - The rest is the engine's. So is any batch in which a step might overflow, divide by zero or
+//   give a NaN. The values and the errors are therefore those that the engine would give.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +34,8 @@ class RowValues {
   // Equal expressions, and equal parts of them, share a node. `expression` must outlive this.
   Node& Add(const duck::Expression& expression);
 
-  // Whatever the calls below return lasts until the next batch, and so must `rows`.
+  // Whatever the calls below return lasts until the next batch, and so must `rows`, which has
+  // at least one row and the same columns each time.
   void Open(duck::DataChunk& rows);
   duck::Vector& VectorOf(Node& node);
   // For a type that HasNumbers. Null if a value needs over 64 bits.
@@ -46,11 +48,21 @@ class RowValues {
   static bool HasNumbers(const duck::LogicalType& type);
 
  private:
-  bool Compute(Node& node);
-  bool ComputeFromIntegers(Node& node);
+  // From the engine's vector.
   bool Load(Node& node);
   void NoteNulls(Node& node, const duck::UnifiedVectorFormat& from);
+
+  // In computed_values.cc. The first tries the node's step, once a batch.
+  bool IsComputed(Node& node);
+  bool ComputeFromNumbers(Node& node);
+  bool ComputeFromIntegers(Node& node);
+  bool ComputeLogic(Node& node);
+  bool ComputeCase(Node& node);
   simd::Range RangeOf(Node& node);
+
+  // In engine_values.cc. Null if the column has no dictionary that is worth it.
+  duck::Vector* FromDictionary(Node& node);
+  void ComputeEntries(Node& node, duck::Vector& dictionary);
 
   duck::ClientContext& context_;
   std::vector<std::unique_ptr<Node>> nodes_;

@@ -4,9 +4,9 @@
 #include <optional>
 #include <string_view>
 
-#include "duckdb/planner/expression/bound_cast_expression.hpp"
-#include "duckdb/planner/expression/bound_constant_expression.hpp"
-#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "duckdb/planner/expression/list.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
+#include "query/groups/row_values.h"
 #include "query/types/file_types.h"
 #include "query/types/time/digits.h"
 
@@ -141,15 +141,81 @@ Step OfFunction(const duck::BoundFunctionExpression& call) {
   return op != kOperators.end() ? OfArithmetic(op->second, call) : Step();
 }
 
+Step OfComparison(const duck::BoundComparisonExpression& test) {
+  using enum duck::ExpressionType;
+  static const std::map<duck::ExpressionType, simd::Comparison> kComparisons = {
+      {COMPARE_LESSTHAN, {true, false, false}},
+      {COMPARE_LESSTHANOREQUALTO, {true, true, false}},
+      {COMPARE_EQUAL, {false, true, false}},
+      {COMPARE_NOTEQUAL, {true, false, true}},
+      {COMPARE_GREATERTHAN, {false, false, true}},
+      {COMPARE_GREATERTHANOREQUALTO, {false, true, true}}};
+  const auto comparison = kComparisons.find(test.GetExpressionType());
+  const LogicalType& type = test.left->return_type;
+  const bool is_plain = ExactOf(type) || type.IsFloating() || IsNanoTimestamp(type) ||
+                        type == LogicalType::TIMESTAMP || type == LogicalType::TIMESTAMP_TZ ||
+                        type == LogicalType::DATE;
+  if (comparison == kComparisons.end() || !is_plain || type != test.right->return_type) return {};
+  return {.kind = Kind::kComparison,
+          .operands = {test.left.get(), test.right.get()},
+          .comparison = comparison->second};
+}
+
+// Whether it would cost little to compute it for rows that don't need it: its functions take
+// numbers.
+bool IsCheap(const duck::Expression& expression) {
+  const bool is_call = expression.GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION;
+  bool is_cheap = true;
+  duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
+    is_cheap = is_cheap && IsCheap(child) && (!is_call || RowValues::HasNumbers(child.return_type));
+  });
+  return is_cheap;
+}
+
+// The engine too gives the first operand every row.
+Step OfChoice(Kind kind, const duck::Expression& expression) {
+  Step step = {.kind = kind};
+  bool fits = true;
+  duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
+    fits =
+        fits && (step.operands.empty() || IsCheap(child)) &&
+        (child.return_type == LogicalType::BOOLEAN || child.return_type == expression.return_type);
+    step.operands.push_back(&child);
+  });
+  return fits ? step : Step();
+}
+
+Step AnyStepOf(const duck::Expression& expression) {
+  switch (expression.GetExpressionType()) {
+    case duck::ExpressionType::CONJUNCTION_AND:
+      return OfChoice(Kind::kAnd, expression);
+    case duck::ExpressionType::CONJUNCTION_OR:
+      return OfChoice(Kind::kOr, expression);
+    case duck::ExpressionType::OPERATOR_NOT:
+      return OfChoice(Kind::kNot, expression);
+    case duck::ExpressionType::CASE_EXPR:
+      return RowValues::HasNumbers(expression.return_type) ? OfChoice(Kind::kCase, expression)
+                                                           : Step();
+    default:
+      break;
+  }
+  switch (expression.GetExpressionClass()) {
+    case duck::ExpressionClass::BOUND_CAST:
+      return OfCast(expression.Cast<duck::BoundCastExpression>());
+    case duck::ExpressionClass::BOUND_FUNCTION:
+      return OfFunction(expression.Cast<duck::BoundFunctionExpression>());
+    case duck::ExpressionClass::BOUND_COMPARISON:
+      return OfComparison(expression.Cast<duck::BoundComparisonExpression>());
+    default:
+      return {};
+  }
+}
+
 }  // namespace
 
 Step StepOf(const duck::Expression& expression) {
-  Step step;
-  if (expression.GetExpressionClass() == duck::ExpressionClass::BOUND_CAST)
-    step = OfCast(expression.Cast<duck::BoundCastExpression>());
-  if (expression.GetExpressionClass() == duck::ExpressionClass::BOUND_FUNCTION)
-    step = OfFunction(expression.Cast<duck::BoundFunctionExpression>());
-  return step.kind == Kind::kEngines ? Step() : step;
+  Step step = AnyStepOf(expression);
+  return step.kind == Kind::kEngines || expression.IsFoldable() ? Step() : step;
 }
 
 }  // namespace lacuna::query

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "query/duck.h"
-#include "query/simd/arithmetic.h"
+#include "query/simd/conditions.h"
 
 namespace lacuna::query {
 
@@ -18,11 +18,17 @@ struct Step {
     kToDouble,    // an integer over `constant`
     kQuotient,    // by `constant`, if no operand is negative
     kRemainder,   // likewise
+    kComparison,  // `comparison`, of two operands
+    kAnd,
+    kOr,
+    kNot,
+    kCase,  // Its operands are each WHEN and its THEN, and then the ELSE.
   };
 
   Kind kind = Kind::kEngines;
   std::vector<const duck::Expression*> operands;
   simd::Operator op = simd::Operator::kAdd;
+  simd::Comparison comparison;
   int64_t constant = 1;
   // It is the engine's for a batch in which an integer operand or result may be outside these.
   simd::Range operand_limits = {INT64_MIN, INT64_MAX};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "query/simd/nulls.h"
+
 namespace lacuna::query {
 namespace {
 
@@ -61,18 +63,26 @@ void Tally::AddByEngine(const PlacedRows& rows, const uint8_t* wanted) {
   duck::SelectionVector chosen;
   if (wanted != nullptr) {
     chosen.Initialize(rows.size());
-    count = 0;
-    for (size_t row = 0; row < rows.size(); ++row) {
-      chosen.set_index(count, row);
-      count += wanted[row];
-    }
+    count = simd::ListRows({wanted, count}, chosen.data());
     if (count == 0) return;
     for (duck::Vector& input : inputs) input.Slice(chosen, count);
   }
   const duck::AggregateFunction& function = aggregate_.function;
   duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
-  if (rows.runs().size() == 1 && function.simple_update != nullptr) {
-    function.simple_update(inputs.data(), data, inputs.size(), StateOf(rows.groups[0]), count);
+  const auto update = [&](std::span<duck::Vector> part, uint32_t group, size_t part_rows) {
+    function.simple_update(part.data(), data, part.size(), StateOf(group), part_rows);
+  };
+  if (function.simple_update != nullptr && rows.runs().size() == 1)
+    return update(inputs, rows.groups[0], count);
+  // A part of a vector costs as much as a hundred rows.
+  if (function.simple_update != nullptr && wanted == nullptr && !rows.runs().empty() &&
+      rows.runs().size() * 256 <= count) {
+    for (const PlacedRows::Run run : rows.runs()) {
+      std::vector<duck::Vector> part;
+      part.reserve(inputs.size());
+      for (const duck::Vector& input : inputs) part.emplace_back(input, run.begin, run.end);
+      update(part, run.group, run.end - run.begin);
+    }
     return;
   }
   Pointers targets(count, [&](size_t i) { return StateOf(rows.groups[chosen.get_index(i)]); });

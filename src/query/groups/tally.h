@@ -58,6 +58,11 @@ class Tally {
   State* states() {
     return reinterpret_cast<State*>(words_.data());
   }
+  // The state that a new group gets.
+  template <typename State>
+  State& blank() {
+    return *reinterpret_cast<State*>(blank_.data());
+  }
   size_t size() const { return size_; }
   RowValues& values() { return values_; }
   std::span<RowValues::Node* const> arguments() const { return arguments_; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "duckdb/planner/filter/conjunction_filter.hpp"
+#include "query/simd/nulls.h"
 
 namespace lacuna::query {
 namespace {
@@ -20,6 +21,24 @@ bool IsSettled(const duck::TableFilter& filter) {
            type == EXPRESSION_FILTER;
   return std::ranges::all_of(static_cast<const duck::ConjunctionFilter&>(filter).child_filters,
                              [](const auto& child) { return IsSettled(*child); });
+}
+
+// Lists those of `rows` whose codes pass. With no `rows`, all `count` are tested.
+size_t KeepByCodes(const duck::sel_t* rows, size_t count, const uint32_t* codes,
+                   const uint8_t* passes, duck::sel_t* kept) {
+  if (rows == nullptr) {
+    std::array<uint8_t, STANDARD_VECTOR_SIZE> truth;
+#pragma GCC unroll 8
+    for (size_t row = 0; row < count; ++row) truth[row] = passes[codes[row]];
+    return simd::ListRows({truth.data(), count}, kept);
+  }
+  size_t left = 0;
+#pragma GCC unroll 4
+  for (const duck::sel_t row : std::span(rows, count)) {
+    kept[left] = row;
+    left += passes[codes[row]];
+  }
+  return left;
 }
 
 }  // namespace
@@ -109,17 +128,8 @@ size_t ColumnDecoder::Filter(size_t count, duck::Vector& out, const duck::TableF
     duck::ColumnReader::ApplyFilter(out, filter, state, count, passed, left);
   } else {
     duck::SelectionVector kept(passed_count);
-    duck::sel_t* const rows = kept.data();
-    const duck::sel_t* const before = passed.data();
-    const uint32_t* const codes = pages_->codes();
-    const uint8_t* const passes = verdicts_.passes.data();
-    left = 0;
-#pragma GCC unroll 4
-    for (size_t i = 0; i < passed_count; ++i) {
-      const auto row = static_cast<duck::sel_t>(before != nullptr ? before[i] : i);
-      rows[left] = row;
-      left += passes[codes[row]];
-    }
+    left = KeepByCodes(passed.data(), passed_count, pages_->codes(), verdicts_.passes.data(),
+                       kept.data());
     if (left < passed_count) passed.Initialize(kept);
   }
   return left;

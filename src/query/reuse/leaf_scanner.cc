@@ -1,5 +1,8 @@
 #include "query/reuse/leaf_scanner.h"
 
+#include "query/simd/nulls.h"
+#include "query/types/slice_rows.h"
+
 namespace lacuna::query {
 namespace {
 
@@ -11,11 +14,10 @@ LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, con
     : context_(context),
       recipe_(recipe),
       reader_(context, shape),
+      tested_(context),
       make_groups_(context),
       make_inputs_(context) {
-  for (const ExpressionPtr& filter : recipe.filters) {
-    filters_.push_back(std::make_unique<duck::ExpressionExecutor>(context, *filter));
-  }
+  for (const ExpressionPtr& filter : recipe.filters) filters_.push_back(&tested_.Add(*filter));
   if (!recipe.top) {
     aggregates_.emplace(context, recipe);
     return;
@@ -55,11 +57,12 @@ bool LeafScanner::Read(const RowGroups& next, const std::function<bool(duck::Dat
 }
 
 bool LeafScanner::Filter(duck::DataChunk& rows) {
-  for (const auto& filter : filters_) {
+  for (RowValues::Node* filter : filters_) {
+    tested_.Open(rows);
     duck::SelectionVector passed(rows.size());
-    const duck::idx_t count = filter->SelectExpression(rows, passed);
+    const size_t count = simd::ListRows({tested_.TruthOf(*filter), rows.size()}, passed.data());
     if (count == 0) return false;
-    if (count < rows.size()) rows.Slice(passed, count);
+    if (count < rows.size()) SliceRows(rows, passed, count);
   }
   return true;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -37,7 +36,8 @@ class LeafScanner {
   duck::ClientContext& context_;
   const Recipe& recipe_;
   RowGroupReader reader_;
-  std::vector<std::unique_ptr<duck::ExpressionExecutor>> filters_;
+  RowValues tested_;
+  std::vector<RowValues::Node*> filters_;
   std::optional<Accumulator> aggregates_;
   // For a top-N.
   duck::ExpressionExecutor make_groups_;

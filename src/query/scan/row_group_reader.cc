@@ -14,6 +14,7 @@
 #include "query/scan/key_filters.h"
 #include "query/scan/marked_rows.h"
 #include "query/scan/side_tasks.h"
+#include "query/types/slice_rows.h"
 #include "query/types/stored_values.h"
 
 namespace lacuna::query {
@@ -276,7 +277,7 @@ class RowGroupReader::Impl {
       for (idx_t i = 0; i < passed_count; ++i) numbers_[i] = numbers_[passed.get_index(i)];
       numbers_.resize(passed_count);
     }
-    if (passed_count != 0 && passed_count != count) rows_.Slice(passed, passed_count);
+    if (passed_count != 0 && passed_count != count) SliceRows(rows_, passed, passed_count);
     return passed_count != 0;
   }
 

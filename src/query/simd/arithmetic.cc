@@ -53,6 +53,10 @@ LACUNA_CLONED void Gather(const int64_t* entries, std::span<const uint32_t> code
   GatherAny(entries, codes, out);
 }
 
+LACUNA_CLONED void Gather(const uint32_t* entries, std::span<const uint32_t> codes, uint32_t* out) {
+  GatherAny(entries, codes, out);
+}
+
 LACUNA_CLONED void Gather(const double* entries, std::span<const uint32_t> codes, double* out) {
   GatherAny(entries, codes, out);
 }

@@ -24,6 +24,7 @@ inline constexpr int64_t kSmallInteger = int64_t{1} << 50;
 
 // out[i] = entries[codes[i]].
 void Gather(const int64_t* entries, std::span<const uint32_t> codes, int64_t* out);
+void Gather(const uint32_t* entries, std::span<const uint32_t> codes, uint32_t* out);
 void Gather(const double* entries, std::span<const uint32_t> codes, double* out);
 
 // `values` is not empty.

@@ -81,8 +81,8 @@ LACUNA_CLONED bool ReadBits(const uint64_t* bits, const uint32_t* codes, std::sp
                           : read([codes](uint32_t i) { return codes[i]; });
 }
 
-LACUNA_CLONED void Both(std::span<const uint8_t> one, const uint8_t* other,
-                        uint8_t* __restrict out) {
+LACUNA_CLONED void Both(std::span<const uint8_t> one, const uint8_t* other, uint8_t* out) {
+#pragma GCC ivdep
   for (size_t i = 0; i < one.size(); ++i) out[i] = one[i] & other[i];
 }
 
@@ -123,6 +123,22 @@ LACUNA_CLONED size_t Compact(std::span<const uint8_t> present, const void* value
   for (; row < present.size(); ++row) {
     std::memcpy(to + count, from + row, sizeof *to);
     kept_groups[count] = groups[row];
+    count += present[row];
+  }
+  return count;
+}
+
+LACUNA_CLONED size_t ListRows(std::span<const uint8_t> present, uint32_t* rows) {
+  size_t count = 0;
+  uint32_t row = 0;
+  for (; row + 8 <= present.size(); row += 8) {
+    const uint32_t bits = BitsOf(&present[row]);
+    const Eight kept = row + (((Eight{} + kLanesOfRows<1>[bits]) >> (kLanes * 4)) % 8);
+    std::memcpy(rows + count, &kept, sizeof kept);
+    count += std::popcount(bits);
+  }
+  for (; row < present.size(); ++row) {
+    rows[count] = row;
     count += present[row];
   }
   return count;

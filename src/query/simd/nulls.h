@@ -11,7 +11,7 @@ namespace lacuna::query::simd {
 bool ReadBits(const uint64_t* bits, const uint32_t* codes, std::span<uint8_t> out);
 // out[i] is whether codes[i] is not `null_code`. Returns whether all are 1.
 bool MarkOtherCodes(const uint32_t* codes, uint32_t null_code, std::span<uint8_t> out);
-// out[i] = one[i] & other[i].
+// out[i] = one[i] & other[i]. `out` may be `one`.
 void Both(std::span<const uint8_t> one, const uint8_t* other, uint8_t* out);
 // Of bytes that are 0 or 1.
 uint32_t CountOnes(std::span<const uint8_t> bytes);
@@ -23,6 +23,9 @@ void Cover(const uint8_t* valid, double cover, std::span<double> values);
 // are. Each output has room for all the rows.
 size_t Compact(std::span<const uint8_t> present, const void* values, const uint32_t* groups,
                void* kept_values, uint32_t* kept_groups);
+
+// Writes the index of each row that is present, and returns how many. `rows` has room for all.
+size_t ListRows(std::span<const uint8_t> present, uint32_t* rows);
 
 // Copies levels that are 0 or 1 into bytes, and returns how many are 1.
 size_t NarrowLevels(std::span<const uint32_t> levels, uint8_t* out);

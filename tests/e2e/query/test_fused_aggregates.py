@@ -25,6 +25,7 @@ KEYS = (
     *("symbol", "symbol", "name", "upper(symbol)", "flag", "tiny", "day", "strike", "size"),
     *("time_bucket(INTERVAL 5 MINUTE, ts)", "date_trunc('hour', zoned)", "id // 5000", "lot % 7"),
     *("floor(bid / 500)", "isnan(odd)", "round(ratio, 1)", "(tiny * 3)::HUGEINT", "short // 999"),
+    *("price >= bid OR flag", "lot + tiny > short AND NOT flag", "(premium * tiny)::INT // 9000"),
     *("abs(round(odd))", "to_days(tiny * 30) - to_months(lot % 2)", "7 + tiny * 0"),
 )
 TESTS = (
@@ -32,6 +33,19 @@ TESTS = (
     *("name >= 'option 5'", "id BETWEEN 30000 AND 140000", "tiny IN (1, 3)", "id % 1000 = 7"),
     *("premium IS NOT NULL", "symbol <> 'S2' AND lot > 100", "size < 0 OR odd > 9"),
 )
+
+
+def condition(draw, depth):
+    if depth == 0 or draw.random() < 0.3:
+        return draw.choice(TESTS)
+    one, other = condition(draw, depth - 1), condition(draw, depth - 1)
+    sign = draw.choice(["<", "<=", "=", "<>", ">=", ">"])
+    compared = f"{number(draw, depth - 1)} {sign} {number(draw, depth - 1)}"
+    forms = [
+        *(compared, compared, f"odd {sign} odd * zero", f"ts {sign} micros"),
+        *(f"({one}) AND ({other})", f"({one}) OR ({other})", f"NOT ({one})", f"({one}) IS NULL"),
+    ]
+    return draw.choice(forms)
 
 
 def number(draw, depth):
@@ -43,7 +57,8 @@ def number(draw, depth):
         f"({one} {draw.choice(['%', '//'])} {draw.choice([1, 7, 1000, 10**6, 10**15 + 1, -3])})",
         f"({one})::{draw.choice(TYPES)}",
         f"abs({one})",
-        f"CASE WHEN {draw.choice(TESTS)} THEN {one} END",
+        f"CASE WHEN {condition(draw, depth - 1)} THEN {one} END",
+        f"CASE WHEN {draw.choice(TESTS)} THEN {one} WHEN flag THEN 1 ELSE {other} END",
     ]
     return draw.choice(forms)
 
@@ -63,7 +78,7 @@ def aggregate(draw):
     call = draw.choice(forms)
     if draw.random() < 0.2:
         head, tail = (call[:-4], " + 0") if call.endswith(" + 0") else (call, "")
-        call = f"{head} FILTER ({draw.choice(TESTS)}){tail}"
+        call = f"{head} FILTER ({condition(draw, 2)}){tail}"
     return call
 
 
@@ -74,7 +89,7 @@ def query(draw):
     calls = [aggregate(draw) for _ in range(draw.randint(1, 4))]
     sql = f"SELECT {', '.join([*shown, *calls])} FROM {{t}}"
     if draw.random() < 0.4:
-        sql += f" WHERE {draw.choice(TESTS)}"
+        sql += f" WHERE {condition(draw, 2)}"
     return sql + (f" GROUP BY {', '.join(keys)} ORDER BY {', '.join(keys)}" if keys else "")
 
 
@@ -149,6 +164,21 @@ def test_generated_queries_have_the_same_bits_or_both_fail(host, table, seed):
 def test_an_overflow_fails_as_in_the_engine(host, call):
     with pytest.raises(QueryFailed, match="(?i)overflow|out of range|could not cast"):
         ask(host, f"SELECT symbol, {call} FROM kept GROUP BY symbol")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "sum(CASE WHEN abs(short) < 100 THEN short * short END)",
+        "sum(CASE WHEN name LIKE 'option%' THEN substr(name, 8)::INTEGER ELSE 0 END)",
+        "sum(CASE WHEN lot < 30000 THEN lot::SMALLINT END)",
+        "sum(substr(name, 8)::INTEGER) FILTER (name LIKE 'option%')",
+    ],
+)
+def test_a_row_that_a_condition_guards_can_not_fail(host, call):
+    sql = f"SELECT day, {call} FROM {{}} GROUP BY day ORDER BY day"
+    assert bits(ask(host, sql.format("kept"))) == bits(ask(host, sql.format(by_engine("kept"))))
+    assert reuses_partials(host, sql.format("kept"))
 
 
 def test_a_group_and_an_extreme_keep_the_first_of_two_zeros(shared_cluster, tmp_path):

@@ -1,0 +1,142 @@
+// How RowValues gives an expression's values as one of the engine's vectors.
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <utility>
+
+#include "duckdb/common/vector_operations/vector_operations.hpp"
+#include "duckdb/planner/expression/bound_reference_expression.hpp"
+#include "query/groups/row_values.h"
+#include "query/groups/value_node.h"
+
+namespace lacuna::query {
+namespace {
+
+using duck::DictionaryVector;
+using duck::FlatVector;
+using duck::PhysicalType;
+
+// A dictionary's entries are computed once it has had a row for every so many of them.
+constexpr size_t kEntriesPerRowSeen = 16;
+
+template <typename Stored>
+void Store(simd::Integers values, duck::Vector& out) {
+  std::ranges::transform(values, FlatVector::GetData<Stored>(out),
+                         [](int64_t value) { return static_cast<Stored>(value); });
+}
+
+// The values fit the type. Returns false for a type that it does not know.
+bool StoreComputed(const RowValues::Node& node, size_t count, duck::Vector& out) {
+  const Numbers& numbers = node.batch.numbers;
+  switch (out.GetType().InternalType()) {
+    case PhysicalType::BOOL:
+      std::copy_n(node.batch.truth, count, out.GetData());
+      break;
+    case PhysicalType::INT8:
+      Store<int8_t>(numbers.integers, out);
+      break;
+    case PhysicalType::INT16:
+      Store<int16_t>(numbers.integers, out);
+      break;
+    case PhysicalType::INT32:
+      Store<int32_t>(numbers.integers, out);
+      break;
+    case PhysicalType::INT64:
+      std::ranges::copy(numbers.integers, FlatVector::GetData<int64_t>(out));
+      break;
+    case PhysicalType::INT128:
+      for (auto* wide = FlatVector::GetData<duck::hugeint_t>(out);
+           const int64_t value : numbers.integers)
+        *wide++ = {value >> 63, static_cast<uint64_t>(value)};
+      break;
+    case PhysicalType::DOUBLE:
+      std::ranges::copy(numbers.doubles, FlatVector::GetData<double>(out));
+      break;
+    default:
+      return false;
+  }
+  if (numbers.valid == nullptr) return true;
+  duck::ValidityMask& mask = FlatVector::Validity(out);
+  mask.EnsureWritable();
+  for (size_t row = 0; row < count; ++row)
+    mask.GetData()[row / 64] &= ~(uint64_t{numbers.valid[row] ^ 1U} << (row % 64));
+  return true;
+}
+
+}  // namespace
+
+duck::Vector& RowValues::VectorOf(Node& node) {
+  duck::Vector*& known = node.batch.vector;
+  if (known != nullptr) return *known;
+  const duck::Expression& expression = node.expression;
+  if (expression.GetExpressionClass() == duck::ExpressionClass::BOUND_REF)
+    return rows_->data[expression.Cast<duck::BoundReferenceExpression>().index];
+  if (node.only_column) known = FromDictionary(node);
+  if (known != nullptr) return *known;
+  if (!node.runner) {
+    duck::vector<duck::LogicalType> types;
+    for (const Node* input : node.inputs) types.push_back(input->expression.return_type);
+    node.runner.emplace(context_, node.top ? *node.top : expression, types);
+  }
+  Node::Runner& runner = *node.runner;
+  if (IsComputed(node)) {
+    runner.output.Reset();
+    if (StoreComputed(node, rows_->size(), runner.output.data[0]))
+      return *(known = runner.output.data.data());
+  }
+  if (!node.top) return *(known = &runner.Run(*rows_));
+  for (size_t i = 0; i < node.inputs.size(); ++i)
+    runner.input.data[i].Reference(VectorOf(*node.inputs[i]));
+  runner.input.SetCardinality(rows_->size());
+  return *(known = &runner.Run(runner.input));
+}
+
+duck::Vector* RowValues::FromDictionary(Node& node) {
+  duck::Vector& column = rows_->data[*node.only_column];
+  if (column.GetVectorType() != duck::VectorType::DICTIONARY_VECTOR) return nullptr;
+  const duck::optional_idx size = DictionaryVector::DictionarySize(column);
+  const std::string& id = DictionaryVector::DictionaryId(column);
+  if (!size.IsValid() || id.empty()) return nullptr;
+  Node::Entries& entries = node.entries;
+  if (id != entries.dictionary || size.GetIndex() != entries.count) {
+    entries.dictionary = id;
+    entries.count = size.GetIndex();
+    entries.rows_seen = 0;
+    entries.was_tried = false;
+    entries.values.reset();
+  }
+  entries.rows_seen += rows_->size();
+  if (entries.rows_seen * kEntriesPerRowSeen >= entries.count &&
+      !std::exchange(entries.was_tried, true)) {
+    try {
+      ComputeEntries(node, DictionaryVector::Child(column));
+    } catch (const std::runtime_error&) {
+      entries.values.reset();  // It may never be given a row with the entry that it failed on.
+    }
+  }
+  if (!entries.values) return nullptr;
+  duck::Vector& shown = entries.shown.emplace(node.expression.return_type, nullptr);
+  shown.Dictionary(*entries.values, entries.count, DictionaryVector::SelVector(column),
+                   rows_->size());
+  DictionaryVector::SetDictionaryId(shown,
+                                    id + "/" + std::to_string(std::bit_cast<uintptr_t>(&node)));
+  return &shown;
+}
+
+void RowValues::ComputeEntries(Node& node, duck::Vector& dictionary) {
+  if (!node.entries_runner)
+    node.entries_runner.emplace(context_, node.expression, rows_->GetTypes());
+  Node::Runner& runner = *node.entries_runner;
+  const size_t count = node.entries.count;
+  duck::Vector& values = node.entries.values.emplace(node.expression.return_type, count);
+  for (size_t first = 0; first < count; first += STANDARD_VECTOR_SIZE) {
+    const size_t some = std::min<size_t>(count - first, STANDARD_VECTOR_SIZE);
+    runner.input.data[*node.only_column].Slice(dictionary, first, first + some);
+    runner.input.SetCardinality(some);
+    duck::VectorOperations::Copy(runner.Run(runner.input), values, some, 0, first);
+  }
+  duck::ValidityMask& valid = FlatVector::Validity(values);
+  if (valid.CheckAllValid(count)) valid.Reset(count);
+}
+
+}  // namespace lacuna::query
