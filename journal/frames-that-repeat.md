@@ -26,9 +26,24 @@ say where a partition starts, so the call gets the hash of the partition's keys 
 A slider used to keep a state for each row before the middle. It now keeps 8,192, and one for each such block, so a frame that
 reaches to the end of a huge partition can still spill.
 
-Calls that have no fold, such as `skewness`, and frames whose offsets differ from row to row keep the engine's tree, with
+Calls that have no fold, such as `product`, and frames whose offsets differ from row to row keep the engine's tree, with
 [exact states](exact-sums.md). The exception is `ema` and its relatives, for which such a frame costs as many steps as it has rows.
 
 We had not guessed that `min` and `max` belong here. The tree gave either of `0.0` and `-0.0`, until it was told to keep its order.
+
+## Cost
+
+Processor seconds with `PARTITION BY symbol ORDER BY ts ROWS 99 PRECEDING` and 5,000 symbols, in two rounds of three runs on a busy
+machine.
+
+| Calls | Before | After |
+|---|---|---|
+| `avg` and `stddev` of 5.5 million rows, in our operator | 1.13 to 1.21 | 1.18 to 1.28 |
+| The same in the engine's | 6.64 to 6.74 | 4.09 to 4.30 |
+| `skewness` of 880,000 rows, with exact states | 1.02 to 1.07 | 7.43 to 7.69 |
+| `regr_slope`, likewise | 1.01 to 1.06 | 5.33 to 5.42 |
+
+We had taken those two for rare enough to be slow. But a rolling slope is an everyday query, so regressions and higher moments now have
+folds too, and each takes 0.15 seconds.
 
 The tests are in tests/e2e/query/test_spilled_frames.py.

@@ -11,6 +11,7 @@
 #include "query/series/folds.h"
 #include "query/series/frame.h"
 #include "query/series/functions.h"
+#include "query/series/moment_folds.h"
 #include "query/series/paged_frames.h"
 #include "query/series/sorted_values.h"
 #include "query/series/widths.h"
@@ -201,7 +202,7 @@ class Maker {
     if (name == "covar_pop") return Slide(CovarianceFold{{}, 0});
     if (name == "covar_samp") return Slide(CovarianceFold{{}, 1});
     const auto variance = kVariances.find(name);
-    return variance != kVariances.end() ? Slide(variance->second) : nullptr;
+    return variance != kVariances.end() ? Slide(variance->second) : OtherMoment(name);
   }
 
  private:
@@ -248,6 +249,23 @@ class Maker {
 
   Made OfNumber(const auto& make) const {
     return type().IsNumeric() && !type().HasAlias() ? OfStored(make) : nullptr;
+  }
+
+  Made OtherMoment(const std::string& name) const {
+    using enum RegressionFold::Kind;
+    using enum HigherMomentsFold::Kind;
+    static const std::map<std::string_view, RegressionFold::Kind> kRegressions = {
+        {"regr_slope", kSlope},    {"regr_intercept", kIntercept}, {"regr_r2", kFit},
+        {"regr_sxx", kSquaresOfX}, {"regr_syy", kSquaresOfY},      {"regr_sxy", kProducts}};
+    static const std::map<std::string_view, HigherMomentsFold::Kind> kHigher = {
+        {"sem", kErrorOfMean},
+        {"skewness", kSkewness},
+        {"kurtosis_pop", kKurtosis},
+        {"kurtosis", kKurtosisOfSample}};
+    if (const auto kind = kRegressions.find(name); kind != kRegressions.end())
+      return Slide(RegressionFold{{}, kind->second});
+    const auto kind = kHigher.find(name);
+    return kind != kHigher.end() ? Slide(HigherMomentsFold{{}, kind->second}) : nullptr;
   }
 
   Made Count() const {

@@ -16,7 +16,11 @@ SHARED = (
     *("sum(x) FILTER (id % 3 > 0)", "avg(small)", "min(zero)", "max(zero::FLOAT)"),
 )
 WEIGHTED = ("ema(x, 0.1)", "ema_stddev(x, ts, 40)", "time_weighted_avg(x, ts)")
-ENGINES_OWN = ("skewness(y)", "regr_slope(x, y)", "fsum(x)", "sum(DISTINCT x)")
+MOMENTS = (
+    *(f"{name}(x)" for name in ("sem", "skewness", "kurtosis", "kurtosis_pop")),
+    *(f"regr_{name}(x, y)" for name in ("slope", "intercept", "r2", "sxx", "syy", "sxy")),
+)
+ENGINES_OWN = ("product(y)", "regr_avgx(x, y)", "fsum(x)", "sum(DISTINCT x)")
 SLIDING = (
     "ROWS 2 PRECEDING",
     "ROWS 99 PRECEDING",
@@ -82,7 +86,7 @@ def has_our_operator(host, sql):
 @pytest.mark.parametrize("keys", ["PARTITION BY k", "PARTITION BY k % 2, k::VARCHAR", ""])
 @pytest.mark.parametrize("frame", SLIDING)
 def test_both_operators_and_any_row_groups_give_the_same_bits(host, frame, keys):
-    calls = (*SHARED, *WEIGHTED, "median(x)", "quantile_cont(x, 0.3)")
+    calls = (*SHARED, *WEIGHTED, *MOMENTS[1:5], "median(x)", "quantile_cont(x, 0.3)")
     ours, engines = (query(all, frame, keys=keys) for all in (calls, (*calls, "ntile(2)")))
     assert [has_our_operator(host, sql) for sql in (ours, engines)] == [True, False]
     answer = ask(host, ours)
@@ -92,7 +96,7 @@ def test_both_operators_and_any_row_groups_give_the_same_bits(host, frame, keys)
 
 @pytest.mark.parametrize("frame", [SLIDING[1], *OTHERS])
 def test_a_partition_rounds_alike_whatever_others_share_its_sort(host, frame):
-    calls = (*SHARED, *WEIGHTED, *ENGINES_OWN)
+    calls = (*SHARED, *WEIGHTED, *MOMENTS[1:5], *ENGINES_OWN)
     keys = "PARTITION BY k, ts // 1500"
     together = ask(host, query(calls, frame, keys=keys))
     alone = ask(host, query(calls, frame, "(FROM t WHERE k = 1)", keys))
@@ -112,6 +116,21 @@ def test_the_engines_operator_gives_duckdbs_values(host, frame):
     for i, call in enumerate(SHARED, 1):
         assert answer[i].is_null() == right[i].is_null(), call
         np.testing.assert_allclose(answer[i], right[i], rtol=1e-7, atol=1e-7, err_msg=call)
+
+
+@pytest.mark.parametrize("rows", [0, 1, 2, 3, 4, 37])
+@pytest.mark.parametrize(
+    "table", ["t", "(SELECT * REPLACE (id // 3 % 2 AS x, id // 5 AS y) FROM t)"]
+)
+def test_a_fold_of_moments_is_near_the_exact_form(host, table, rows):
+    """An offset that is not a constant gets exact states."""
+    folded, exact = (
+        ask(host, query(MOMENTS, f"ROWS {offset} PRECEDING", f"(FROM {table} WHERE id < 3000)"))
+        for offset in (rows, f"{rows} + id // 9000000 + (y > 1e9)::INTEGER")
+    )
+    for i, call in enumerate(MOMENTS, 1):
+        assert folded[i].is_null() == exact[i].is_null(), call
+        np.testing.assert_allclose(folded[i], exact[i], rtol=1e-8, atol=1e-8, err_msg=call)
 
 
 @pytest.mark.release_only
