@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <map>
 #include <optional>
 #include <stop_token>
 #include <string>
 
+#include "base/executor.h"
 #include "base/mutex.h"
 #include "fill/filler.h"
 #include "mirror/mirror.h"
@@ -34,6 +36,8 @@ class FooterLoader {
 
   // As query::Source::Footers.
   Result<query::LoadedFooters> Load(const query::FooterRequest& request);
+  // Begins to fetch them into the mirror, unless they seem to be there. Failures are left to Load.
+  void FetchAhead(const query::FooterRequest& request);
   Sample SampleOf(const std::string& table) const;
 
  private:
@@ -43,6 +47,8 @@ class FooterLoader {
     bool opened = false;
   };
 
+  Result<std::vector<format::FooterPtr>> Fetch(const query::FooterRequest& request,
+                                               const std::stop_token& stop);
   // Notes the file, and returns whether it is in the sample.
   bool TakeIntoSample(const std::string& table, const format::FileEntry& file,
                       std::optional<uint64_t> bytes_to_fetch);
@@ -55,6 +61,8 @@ class FooterLoader {
   mutable Mutex mutex_;
   uint64_t sample_bytes_left_ LACUNA_GUARDED_BY(mutex_);
   std::map<std::string, std::map<Digest, Sampled>> sampled_ LACUNA_GUARDED_BY(mutex_);
+  // The last few. They come last, so that they end first.
+  std::list<BackgroundJob> fetches_ahead_ LACUNA_GUARDED_BY(mutex_);
 };
 
 }  // namespace lacuna::host

@@ -200,6 +200,13 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
   return loaded;
 }
 
+// Nothing is fetched on a guess, and an announcement is not worth a wait.
+void QuerySource::AnnounceFooters(const query::FooterRequest& request) {
+  const Result<Standing> standing = Await(Standing::kAssumed);
+  if (standing.ok() && *standing != Standing::kAssumed && options_.refusal.ok())
+    footers_.FetchAhead(request);
+}
+
 Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::FileChunks> needs,
                                                            std::stop_token stop) {
   parts_.trimmer.TrimIfNearLimit();

@@ -22,6 +22,7 @@
 #include "host/run/pinned_metadata.h"
 #include "host/run/query_claims.h"
 #include "host/run/yielding_fill.h"
+#include "query/lookahead.h"
 #include "query/source.h"
 
 namespace lacuna::host {
@@ -39,7 +40,7 @@ struct SourceOptions {
 
 // While the versions are only assumed, it gives what is held, and waits before it fetches.
 // Thread-safe. Its arguments must outlive it.
-class QuerySource final : public query::Source {
+class QuerySource final : public query::Source, public query::Lookahead {
  public:
   QuerySource(const Parts& parts, Versions& versions, Activity& activity, SourceOptions options);
   QuerySource(const QuerySource&) = delete;
@@ -52,6 +53,7 @@ class QuerySource final : public query::Source {
   Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                              std::span<const Digest> ids) override;
   Result<query::LoadedFooters> Footers(const query::FooterRequest& request) override;
+  void AnnounceFooters(const query::FooterRequest& request) override;
   Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;

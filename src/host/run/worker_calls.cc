@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "format/excerpt.h"
+#include "query/lookahead.h"
 
 namespace lacuna::host {
 namespace {
@@ -57,7 +58,9 @@ Status WorkerCalls::Answer(Kind kind, std::string_view body, CallReply& reply) {
     case Kind::kPages:
       return Pages(in, reply);
     case Kind::kFooters:
-      return Footers(in, &reply);
+      return Footers(kind, in, &reply);
+    case Kind::kAnnounceFooters:
+      return Footers(kind, in, nullptr);
     case Kind::kRepeat:
       return Repeat(in, reply);
     case Kind::kStartFill:
@@ -126,12 +129,16 @@ Status WorkerCalls::Pages(ByteReader& in, CallReply& reply) {
   return {};
 }
 
-Status WorkerCalls::Footers(ByteReader& in, CallReply* reply) {
+Status WorkerCalls::Footers(Kind kind, ByteReader& in, CallReply* reply) {
   const std::string table(in.String());
   const std::vector<std::string> columns = ReadTexts(in);
   const bool sample = in.U8() != 0;
   const std::vector<format::FileEntry> files = ReadFiles(in);
   if (!in.done() || !format::CheckTableName(table).ok()) return Garbled();
+  if (kind == Kind::kAnnounceFooters) {
+    query::AnnounceFooters(source_, {table, files, columns});
+    return {};
+  }
   LACUNA_ASSIGN(const auto loaded, LoadFooters({table, files, columns, sample}));
   if (reply == nullptr) return {};
   reply->head.U64(loaded.cost_bytes);
@@ -151,7 +158,7 @@ Status WorkerCalls::Repeat(ByteReader& in, CallReply& reply) {
     if (kind == Kind::kPages) {
       LACUNA_TRY(Pages(body, unused));
     } else if (kind == Kind::kFooters) {
-      LACUNA_TRY(Footers(body, nullptr));
+      LACUNA_TRY(Footers(kind, body, nullptr));
     } else if (kind == Kind::kLacking) {
       chosen_by_presence = true;
     } else {

@@ -51,8 +51,8 @@ class WorkerCalls {
 
   Status Resolve(ByteReader& in, CallReply& reply);
   Status Pages(ByteReader& in, CallReply& reply);
-  // With no `reply`, it only loads them.
-  Status Footers(ByteReader& in, CallReply* reply);
+  // With no `reply`, it only loads them, or for kAnnounceFooters begins to.
+  Status Footers(Kind kind, ByteReader& in, CallReply* reply);
   // The reply is empty if it stops short, since the query should run instead.
   Status Repeat(ByteReader& in, CallReply& reply);
   Status RepeatFill(std::vector<format::FileChunks> needs);

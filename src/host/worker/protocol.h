@@ -67,8 +67,7 @@ enum class Kind : uint8_t {
   kFindClaims,
   kRelyOn,
   kClaim,
-  kAnnouncePages,  // These two stand for query::Lookahead.
-  kAnnounceFooters,
+  kAnnounceFooters,  // as in query::Lookahead
   // Bodies of kPages, kFooters and kStartFill, each after its kind and length. It has their
   // effects,
   // finishes each fill, and returns nothing.

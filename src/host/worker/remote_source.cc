@@ -28,6 +28,15 @@ std::vector<std::string_view> ReadPieces(ByteReader& in, size_t count) {
   return pieces;
 }
 
+std::string Encode(const query::FooterRequest& request) {
+  ByteWriter out;
+  out.String(request.table);
+  WriteTexts(request.columns, out);
+  out.U8(request.sample ? 1 : 0);
+  WriteFiles(request.files, out);
+  return out.Take();
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> RemoteSource::ListTables() {
@@ -84,13 +93,12 @@ Result<std::vector<format::PagePtr>> RemoteSource::Pages(const std::string& tabl
   return pages;
 }
 
+void RemoteSource::AnnounceFooters(const query::FooterRequest& request) {
+  daemon_.Tell(Kind::kAnnounceFooters, Encode(request));
+}
+
 Result<query::LoadedFooters> RemoteSource::Footers(const query::FooterRequest& request) {
-  ByteWriter out;
-  out.String(request.table);
-  WriteTexts(request.columns, out);
-  out.U8(request.sample ? 1 : 0);
-  WriteFiles(request.files, out);
-  LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kFooters, out.view()));
+  LACUNA_ASSIGN(const std::string reply, daemon_.Call(Kind::kFooters, Encode(request)));
   ByteReader in(reply);
   query::LoadedFooters loaded{std::vector<format::FooterPtr>(request.files.size()), in.U64()};
   const std::vector<std::string_view> bytes = ReadPieces(in, request.files.size());

@@ -11,6 +11,7 @@
 #include "base/mutex.h"
 #include "host/worker/chunk_reader.h"
 #include "host/worker/daemon.h"
+#include "query/lookahead.h"
 #include "query/source.h"
 
 namespace lacuna::host {
@@ -27,7 +28,7 @@ struct ParsedMetadata {
 };
 
 // For one job. Thread-safe.
-class RemoteSource final : public query::Source {
+class RemoteSource final : public query::Source, public query::Lookahead {
  public:
   RemoteSource(Daemon& daemon, ParsedMetadata& parsed, Path mirror_folder)
       : daemon_(daemon), parsed_(parsed), chunks_(std::move(mirror_folder)) {}
@@ -38,6 +39,7 @@ class RemoteSource final : public query::Source {
   Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                              std::span<const Digest> ids) override;
   Result<query::LoadedFooters> Footers(const query::FooterRequest& request) override;
+  void AnnounceFooters(const query::FooterRequest& request) override;
   Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override;

@@ -12,13 +12,14 @@
 #include "base/bytes.h"
 #include "base/mutex.h"
 #include "host/worker/daemon.h"
+#include "query/lookahead.h"
 #include "query/reuse/store.h"
 #include "query/source.h"
 
 namespace lacuna::host {
 
 // Passes every call on. Thread-safe.
-class TrailingSource final : public query::Source {
+class TrailingSource final : public query::Source, public query::Lookahead {
  public:
   explicit TrailingSource(query::Source& inner) : inner_(inner) {}
 
@@ -33,6 +34,9 @@ class TrailingSource final : public query::Source {
   Result<std::vector<format::PagePtr>> Pages(const std::string& table,
                                              std::span<const Digest> ids) override;
   Result<query::LoadedFooters> Footers(const query::FooterRequest& request) override;
+  void AnnounceFooters(const query::FooterRequest& request) override {
+    query::AnnounceFooters(inner_, request);
+  }
   Result<std::unique_ptr<fill::Fill>> StartFill(std::vector<format::FileChunks> needs,
                                                 std::stop_token stop) override;
   Result<uint64_t> MissingBytes(std::span<const format::FileChunks> needs) override {

@@ -6,6 +6,7 @@
 
 #include "format/excerpt.h"
 #include "format/parts.h"
+#include "query/lookahead.h"
 #include "query/prune/listed_values.h"
 #include "query/scan/file_names.h"
 #include "query/types/expressions.h"
@@ -15,6 +16,10 @@ namespace {
 
 // Bounds the pages that one step opens, and so the size of the queue.
 constexpr uint64_t kFilesOpenedMax = 8192;
+// An amount with more row groups than this has no limit.
+constexpr uint64_t kWholeTableRowGroups = uint64_t{1} << 62;
+// The footers that are fetched ahead take this part of what a scan may keep.
+constexpr uint64_t kPartsOfFootersAhead = 4;
 constexpr size_t kFewPages = 8;
 // Rows that are only counted are shared out among threads in pieces of this size.
 constexpr uint64_t kCountedRowsMax = uint64_t{1} << 25;
@@ -26,6 +31,20 @@ std::vector<size_t> SlotsIn(const duck::Expression& expression) {
   std::vector<size_t> slots;
   ForEachReference(expression, [&](size_t slot) { slots.push_back(slot); });
   return slots;
+}
+
+// The list of a merged file's parts comes only with its whole footer.
+bool NeedsParts(const ScanShape& shape, const format::FileEntry& file) {
+  return shape.HasFileNames() && HasNamesInFooter(file);
+}
+
+// All that a FooterRequest uses of it.
+format::FileEntry ForRequest(const format::FileEntry& file) {
+  return {.id = file.id,
+          .size = file.size,
+          .footer_size = file.footer_size,
+          .row_groups = file.row_groups,
+          .outline = file.outline};
 }
 
 class SourcePages : public format::PageSource {
@@ -118,7 +137,10 @@ void TreeWalk::EnqueueUnlessPassedOver(std::vector<Item> nodes) {
 }
 
 uint64_t TreeWalk::FooterBytes(const Item& item) const {
-  return item.is_file() && !item.only_loans ? item.node->file()->footer_size : 0;
+  if (!item.is_file() || item.only_loans) return 0;
+  const format::FileEntry& file = *item.node->file();
+  return NeedsParts(shape_, file) ? file.footer_size
+                                  : format::ExcerptBytesToFetch(file, stored_names_.size());
 }
 
 TreeWalk::Batch TreeWalk::Next(const Amount& amount) {
@@ -166,7 +188,7 @@ bool TreeWalk::FootersFit(uint64_t bytes_max) {
     uint64_t bytes = 0;
     for (const auto& [place, item] : queue_) {
       subtrees += item.is_subtree() ? 1 : 0;
-      bytes += FooterBytes(item);
+      bytes += FooterBytes(item) > 0 ? item.node->file()->footer_size : 0;
     }
     if (bytes > bytes_max || subtrees > kFewPages) return false;
     if (subtrees == 0) return true;
@@ -424,11 +446,49 @@ void TreeWalk::OpenFront(const Amount& amount) {
   for (const auto& item : subtrees.empty() ? files : subtrees) {
     items.push_back(std::move(queue_.extract(item).mapped()));
   }
-  if (subtrees.empty()) {
-    OpenFiles(std::move(items));
-  } else {
-    OpenSubtrees(items);
+  if (!subtrees.empty()) return OpenSubtrees(items);
+  // A scan may be refused for its size after its first step, and should then have fetched little.
+  const bool wants_all = amount.row_groups > kWholeTableRowGroups && !key_ && !sample_;
+  if (wants_all && files_opened_ > 0 && !queue_.empty()) {
+    std::vector<Item*> own;
+    for (Item& item : items) own.push_back(&item);
+    Announce(own);
+    AnnounceNext();
   }
+  OpenFiles(std::move(items));
+}
+
+// Opens the pages of the step after this one, while this one's footers are on their way.
+void TreeWalk::AnnounceNext() {
+  const uint64_t bytes_max = query_.options().scan_footer_bytes_max / kPartsOfFootersAhead;
+  while (true) {
+    std::vector<Queue::iterator> subtrees;
+    std::vector<Item*> files;
+    uint64_t file_count = 0;
+    uint64_t bytes = 0;
+    for (auto item = queue_.begin();
+         item != queue_.end() && file_count < kFilesOpenedMax && bytes < bytes_max; ++item) {
+      if (!item->second.node) continue;
+      item->second.is_file() ? files.push_back(&item->second) : subtrees.push_back(item);
+      file_count += item->second.node->files();
+      bytes += FooterBytes(item->second);
+    }
+    if (subtrees.empty()) return Announce(files);
+    std::vector<Item> opened;
+    for (const auto& item : subtrees) opened.push_back(std::move(queue_.extract(item).mapped()));
+    OpenSubtrees(opened);
+  }
+}
+
+void TreeWalk::Announce(std::span<Item* const> files) {
+  std::vector<format::FileEntry> entries;
+  for (Item* item : files) {
+    if (item->only_loans || std::exchange(item->announced, true)) continue;
+    if (!NeedsParts(shape_, *item->node->file()))
+      entries.push_back(ForRequest(*item->node->file()));
+  }
+  if (!entries.empty())
+    AnnounceFooters(query_.source(), {shape_.table->root->table, entries, stored_names_});
 }
 
 // Row groups are told apart by their first row, and counts are answered from the totals.
@@ -496,15 +556,11 @@ std::vector<format::FooterPtr> TreeWalk::LoadFooters(std::span<const Item> files
     for (const Item& item : files) {
       if (item.only_loans) continue;
       const format::FileEntry& file = *item.node->file();
-      if (with_parts != (shape_.HasFileNames() && HasNamesInFooter(file)) ||
-          !by_index.try_emplace(item.first_index).second)
+      if (with_parts != NeedsParts(shape_, file) || !by_index.try_emplace(item.first_index).second)
         continue;
       indexes.push_back(item.first_index);
-      entries.push_back({.id = file.id,
-                         .size = file.size,
-                         .footer_size = file.footer_size,
-                         .row_groups = file.row_groups,
-                         .outline = with_parts ? std::nullopt : file.outline});
+      entries.push_back(ForRequest(file));
+      if (with_parts) entries.back().outline.reset();
     }
     if (entries.empty()) continue;
     std::vector<std::string> names = stored_names_;

@@ -143,7 +143,8 @@ class TreeWalk {
   void AddUnits(Item host, Sources& sources);
   std::vector<Snippet> SnippetsAt(const Item& host, const Sources& sources) const;
   void OpenFront(const Amount& amount);
-  void AnnounceNext(const Amount& amount);
+  void AnnounceNext();
+  void Announce(std::span<Item* const> files);
   void CheckRows(const Item& opened, uint64_t rows_found);
   void OpenSubtrees(const std::vector<Item>& subtrees);
   void OpenFiles(std::vector<Item> files);
