@@ -14,8 +14,9 @@ constexpr Duration kTurnMax = std::chrono::milliseconds(500);
 // Each takes the place of a query. If another waits, the oldest is stopped once it has had so long.
 constexpr size_t kRunsMax = 8;
 constexpr Duration kCrowdedRunMax = std::chrono::minutes(1);
-// A run's work grows with the day, and so does the rest after it. Meanwhile a live table's follower
-// fetches of each new file what the last run read of the newest.
+// A run that passes over what it has claimed is brief, and rests the least. That of a top-N or of a
+// large join grows with the day, and so does its rest. Meanwhile a live table's follower fetches of
+// each new file what the last run read of the newest.
 constexpr int kLiveRestPerRun = 100;
 constexpr Duration kLiveRestMin = std::chrono::seconds(8);
 constexpr Duration kLiveRestMax = std::chrono::minutes(5);

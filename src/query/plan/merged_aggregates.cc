@@ -24,6 +24,7 @@ namespace lacuna::query {
 namespace {
 
 using Rows = duck::unique_ptr<duck::ColumnDataCollection>;
+using Trust = ClaimedScan::Trust;
 
 // Gives rows that are already known the columns of the operator that they stand for.
 class KnownRows : public duck::LogicalExtensionOperator {
@@ -50,30 +51,31 @@ class KnownRows : public duck::LogicalExtensionOperator {
   duck::vector<duck::ColumnBinding> columns_;
 };
 
-// For a scan that joins prune. Null unless their other sides can all be known now.
-std::shared_ptr<const Wave> StartJoinedScan(duck::ClientContext& context,
-                                            duck::LogicalOperator& root, const ScanPlan& plan,
-                                            ScanShape shape, bool may_be_series) {
-  QueryState& query = QueryState::Of(context);
-  if (query.mode == Mode::kExplain) return nullptr;
+// For a scan that joins prune. Returns false unless their other sides can all be known now.
+bool AddConditionsOfJoins(duck::ClientContext& context, duck::LogicalOperator& root,
+                          const ScanPlan& plan, ScanShape& shape) {
+  if (QueryState::Of(context).mode == Mode::kExplain) return false;
   const Foreknowledge values_of = [&](duck::LogicalOperator& input, const auto& expressions) {
     const std::optional<SmallSide> side = SmallSide::Of(context, input);
     return side ? side->Evaluate(expressions) : nullptr;
   };
   for (const auto& watcher : plan.watchers) {
     ShowEarly(root, *watcher, values_of);
-    if (!watcher->saw_all()) return nullptr;
+    if (!watcher->saw_all()) return false;
   }
   for (const LateCondition& late : plan.late_conditions) {
     if (ExpressionPtr known = late(context, shape)) shape.conditions.emplace_back(known.release());
   }
-  auto row_groups = ListRowGroups(context, shape);
-  if (!row_groups || row_groups->size() <= 1) return nullptr;
-  Sift(context, shape, *row_groups);
-  auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, shape, *row_groups));
-  if (!fill) ReleaseEarlyFills(query, *row_groups);
-  if (!fill && !may_be_series) return nullptr;
-  return std::make_shared<Wave>(*std::move(row_groups), fill.value_or(nullptr));
+  return true;
+}
+
+// Starts a fill of their own. If that does not fit, it returns null and leaves them for a series.
+std::shared_ptr<const Wave> StartWave(QueryState& query, const ScanShape& shape,
+                                      std::vector<RowGroup>& row_groups) {
+  const auto fill = query.StartFillIfItFits(ListNeedsToAwait(query, shape, row_groups));
+  if (fill) return std::make_shared<Wave>(std::move(row_groups), *fill);
+  ReleaseEarlyFills(query, row_groups);
+  return nullptr;
 }
 
 // For a scan that a probe prunes. Null if its row groups are too many for one fill. The engine's
@@ -137,13 +139,20 @@ bool HasGroups(const duck::LogicalOperator& aggregate) {
 
 // A scan that may pass over what is claimed.
 struct MergedAggregates::Scan {
-  explicit Scan(duck::LogicalGet& scan) : get(scan), read(WithoutConditions(ShapeOf(scan))) {}
+  explicit Scan(duck::LogicalGet& get) : plan(*PlanOf(get)), shape(ShapeOf(get)) {}
 
-  duck::LogicalGet& get;
-  const ScanShape read;
+  void ForgetAbridged() {
+    abridged = false;
+    run.reset();
+    wave.reset();
+  }
+
+  ScanPlan& plan;
+  ScanShape shape;
+  const ScanShape read = WithoutConditions(shape);
   const duck::LogicalOperator* aggregate = nullptr;  // These two are empty if it is only fetched.
   std::optional<Recipe> recipe;
-  std::unique_ptr<ClaimedScan> claimed;
+  std::unique_ptr<ClaimedScan> claimed;  // that has listed it
   // The rest is for an abridged list.
   bool abridged = false;
   std::optional<MergeRun> run;
@@ -180,22 +189,20 @@ std::optional<std::vector<RowGroup>> MergedAggregates::List(duck::LogicalGet& ge
   if (only_fetches_) scans_[PlanOf(get)] = std::make_unique<Scan>(get);
   const auto found = scans_.find(PlanOf(get));
   if (found == scans_.end()) return ListRowGroups(context_, shape);
-  Scan& scan = *found->second;
-  scan.claimed = ClaimedScan::For(context_, shape, ClaimedScan::Trust::kClaims);
-  if (!scan.claimed) return ListRowGroups(context_, shape);
+  return List(*found->second, Trust::kClaims);
+}
+
+std::optional<std::vector<RowGroup>> MergedAggregates::List(Scan& scan, Trust trust) {
+  scan.ForgetAbridged();
+  scan.claimed = ClaimedScan::For(context_, scan.shape, trust);
+  if (!scan.claimed) return ListRowGroups(context_, scan.shape);
   std::optional<std::vector<RowGroup>> listed = scan.claimed->List();
   if (!listed) scan.claimed.reset();
   if (!listed || !scan.claimed->passes_over()) return listed;
-  Sift(context_, shape, *listed);
-  if (only_fetches_ || ListWhatMustBeRead(scan, *listed)) {
-    scan.abridged = true;
-    query_.proven_bytes += scan.claimed->ProvenBytesPassedOver();
-    return listed;
-  }
-  scan.run.reset();
-  scan.claimed = ClaimedScan::For(context_, shape, ClaimedScan::Trust::kNone);
-  listed = scan.claimed->List();
-  if (!listed) scan.claimed.reset();
+  Sift(context_, scan.shape, *listed);
+  if (scan.recipe && !ListWhatMustBeRead(scan, *listed)) return List(scan, Trust::kNone);
+  scan.abridged = true;
+  query_.proven_bytes += scan.claimed->ProvenBytesPassedOver();
   return listed;
 }
 
@@ -216,7 +223,7 @@ bool MergedAggregates::ListWhatMustBeRead(Scan& scan, std::vector<RowGroup>& lis
     scan.claimed->Open(unlisted);
     std::optional<std::vector<RowGroup>> more = scan.claimed->List();
     if (!more) return false;
-    Sift(context_, ShapeOf(scan.get), *more);
+    Sift(context_, scan.shape, *more);
     const auto earlier = std::ssize(listed);
     std::ranges::move(*more, std::back_inserter(listed));
     std::ranges::inplace_merge(listed, listed.begin() + earlier, {}, &RowGroup::first_row);
@@ -232,85 +239,102 @@ void MergedAggregates::TakeAbridged(const ScanPlan& plan, std::shared_ptr<const 
   scans_.at(&plan)->wave = std::move(wave);
 }
 
-// Leaves the scan's plan as it would be had nothing been claimed.
-void MergedAggregates::ListInFull(Scan& scan) {
-  scan.abridged = false;
-  scan.run.reset();
-  scan.wave.reset();
+std::optional<std::vector<RowGroup>> MergedAggregates::ListAgain(Scan& scan) {
+  scan.ForgetAbridged();
   // The next fill must not count these chunks as missing too, and a series needs their room.
   query_.FinishFills();
-  ScanPlan& plan = *PlanOf(scan.get);
-  const ScanShape shape = ShapeOf(scan.get);
-  scan.claimed = ClaimedScan::For(context_, shape, ClaimedScan::Trust::kNone);
-  std::optional<std::vector<RowGroup>> all = scan.claimed->List();
-  plan.many_waves = !all;
+  return List(scan, Trust::kNone);
+}
+
+// Leaves the scan's plan as it would be had nothing been claimed.
+void MergedAggregates::PlanInFull(Scan& scan) {
+  std::optional<std::vector<RowGroup>> all = ListAgain(scan);
+  scan.plan.many_waves = !all;
   if (!all) return;
-  Sift(context_, shape, *all);
-  if (const auto fill = query_.StartFillIfItFits(ListNeedsToAwait(query_, shape, *all))) {
-    plan.wave = std::make_shared<Wave>(*std::move(all), *fill);
-  } else {
-    ReleaseEarlyFills(query_, *all);
-    plan.sifted = std::make_shared<std::vector<RowGroup>>(*std::move(all));
-  }
+  Sift(context_, scan.shape, *all);
+  scan.plan.wave = StartWave(query_, scan.shape, *all);
+  if (!scan.plan.wave) scan.plan.sifted = std::make_shared<std::vector<RowGroup>>(*std::move(all));
 }
 
 // Null if its fill did not fit, if the partials are too large, or if a claim has fallen meanwhile.
 Rows MergedAggregates::ComputeAbridged(Scan& scan) {
-  const auto partial = scan.wave ? scan.run->Finish(scan.wave) : nullptr;
-  if (!partial) return nullptr;
-  Rows rows = Finalize(context_, *scan.recipe, *partial);
-  if (!scan.claimed->Settle(scan.run->tree(), scan.wave->row_groups)) return nullptr;
-  query_.reuse->Count(scan.reused);
-  return rows;
+  return UnlessItFails(query_, [&]() -> Rows {
+    const auto partial = scan.wave ? scan.run->Finish(scan.wave) : nullptr;
+    if (!partial) return nullptr;
+    Rows rows = Finalize(context_, *scan.recipe, *partial);
+    if (!scan.claimed->Settle(scan.run->tree(), scan.wave->row_groups)) return nullptr;
+    query_.reuse->Count(scan.reused);
+    return rows;
+  });
 }
 
-// Null if the engine is to compute it.
-Rows MergedAggregates::Compute(duck::LogicalOperator& root, duck::LogicalOperator& op) {
-  const auto found =
-      std::ranges::find(scans_, &op, [](const auto& entry) { return entry.second->aggregate; });
-  Scan* const scan = found == scans_.end() ? nullptr : found->second.get();
-  if (scan != nullptr && scan->abridged) {
-    if (Rows rows = UnlessItFails(query_, [&] { return ComputeAbridged(*scan); })) return rows;
-    ListInFull(*scan);
-  }
-  const std::optional<Recipe> recipe = AnyRecipeOf(context_, op, Listing::kDone);
-  if (!recipe) return nullptr;
-  const ScanShape shape = ShapeOf(*recipe->scan);
-  std::optional<RowGroupKeys> keys = RowGroupKeys::For(shape);
-  if (!keys) return nullptr;
-  ScanPlan& plan = *PlanOf(*recipe->scan);
-  if (!plan.wave && !plan.goals.empty() && !StartRankedScan(context_, plan, shape)) return nullptr;
-  // In a series, giving up means fetching again. Only repeatable rounding is worth that.
-  const bool may_be_series = query_.mode == Mode::kRun && MayRound(op);
-  std::shared_ptr<const Wave> wave = plan.wave;
-  if (plan.sifted) {
-    if (may_be_series) wave = std::make_shared<Wave>(*plan.sifted);
-  } else if (!wave) {
-    wave = StartJoinedScan(context_, root, plan, shape, may_be_series);
-  }
+// `wave` has all the scan's row groups.
+Rows MergedAggregates::ComputeInFull(Scan& scan, const std::shared_ptr<const Wave>& wave) {
   if (!wave || wave->row_groups.empty()) return nullptr;
-  ClaimedScan* const claimed = scan != nullptr && plan.wave ? scan->claimed.get() : nullptr;
   std::vector<size_t> places(wave->row_groups.size());
   std::iota(places.begin(), places.end(), 0);
-  MergeTree tree = claimed != nullptr ? claimed->TreeWith(wave->row_groups, places)
-                                      : MergeTree(keys->StripsOf(wave->row_groups));
-  const ScanShape read = WithoutConditions(shape);
-  MergeRun run(context_, *recipe, read, std::move(tree), std::move(places));
-  const std::optional<Reused> reused = [&, known = RecalledPartials()]() mutable {
-    return run.Recall(known);
-  }();
+  MergeTree tree = scan.claimed
+                       ? scan.claimed->TreeWith(wave->row_groups, places)
+                       : MergeTree(RowGroupKeys::For(scan.read)->StripsOf(wave->row_groups));
+  MergeRun run(context_, *scan.recipe, scan.read, std::move(tree), std::move(places));
+  RecalledPartials known;
+  const std::optional<Reused> reused = run.Recall(known);
+  known.clear();  // The run frees each once it is merged.
   Rows rows;
   if (query_.mode != Mode::kExplain) {
     const auto partial = reused ? run.Finish(wave) : nullptr;
     // The scan's own fill must not count these chunks as missing too, and a series needs their
     // room.
-    if (!plan.wave && (!partial || !wave->fill)) query_.FinishFills();
+    if (!scan.plan.wave && (!partial || !wave->fill)) query_.FinishFills();
     if (!partial) return nullptr;
-    rows = Finalize(context_, *recipe, *partial);
-    if (claimed != nullptr) claimed->Settle(run.tree(), wave->row_groups);
+    rows = Finalize(context_, *scan.recipe, *partial);
+    if (scan.claimed && query_.series_fill_bytes() == 0)
+      scan.claimed->Settle(run.tree(), wave->row_groups);
   }
   if (reused && reused->row_groups > 0) query_.reuse->Count(*reused);
   return rows;
+}
+
+// For a scan that could not be listed before the conditions of its joins were known.
+Rows MergedAggregates::ComputeJoined(Scan& scan, bool may_be_series) {
+  std::optional<std::vector<RowGroup>> listed = List(scan, Trust::kClaims);
+  if (scan.abridged) {
+    scan.wave = StartWave(query_, scan.shape, *listed);
+    if (Rows rows = ComputeAbridged(scan)) return rows;
+    listed = ListAgain(scan);
+  }
+  if (!listed || listed->size() <= 1) return nullptr;
+  Sift(context_, scan.shape, *listed);
+  std::shared_ptr<const Wave> wave = StartWave(query_, scan.shape, *listed);
+  if (!wave && may_be_series) wave = std::make_shared<Wave>(*std::move(listed));
+  return ComputeInFull(scan, wave);
+}
+
+// Null if the engine is to compute it.
+Rows MergedAggregates::Compute(duck::LogicalOperator& root, duck::LogicalOperator& op) {
+  const auto aggregate_of = [](const auto& entry) { return entry.second->aggregate; };
+  std::unique_ptr<Scan> scan;
+  if (const auto found = std::ranges::find(scans_, &op, aggregate_of); found != scans_.end())
+    scan = std::move(scans_.extract(found).mapped());
+  if (scan && scan->abridged) {
+    if (Rows rows = ComputeAbridged(*scan)) return rows;
+    PlanInFull(*scan);
+  }
+  std::optional<Recipe> recipe = AnyRecipeOf(context_, op, Listing::kDone);
+  if (!recipe) return nullptr;
+  if (!scan) scan = std::make_unique<Scan>(*recipe->scan);
+  scan->recipe = std::move(recipe);
+  if (!RowGroupKeys::For(scan->read)) return nullptr;
+  ScanPlan& plan = scan->plan;
+  if (plan.wave) return ComputeInFull(*scan, plan.wave);
+  if (!plan.goals.empty())
+    return ComputeInFull(*scan, StartRankedScan(context_, plan, scan->shape));
+  // In a series, giving up means fetching again. Only repeatable rounding is worth that.
+  const bool may_be_series = query_.mode == Mode::kRun && MayRound(op);
+  if (plan.sifted)
+    return may_be_series ? ComputeInFull(*scan, std::make_shared<Wave>(*plan.sifted)) : nullptr;
+  if (!AddConditionsOfJoins(context_, root, plan, scan->shape)) return nullptr;
+  return ComputeJoined(*scan, may_be_series);
 }
 
 // A join's right side goes first, since its result may be what the left side is joined with.
@@ -323,15 +347,13 @@ void MergedAggregates::Visit(const duck::unique_ptr<duck::LogicalOperator>& root
   if (MayRound(*plan) && (HasJoin(*plan) || (joined && HasGroups(*plan)))) {
     NoteDependence(context_, Dependence::kVersion);
   }
-  // Another operator may come to have its address.
-  std::erase_if(scans_, [&](const auto& entry) { return entry.second->aggregate == plan.get(); });
   plan = duck::make_uniq<KnownRows>(binder_, plan->GetColumnBindings(), std::move(rows));
 }
 
 void MergedAggregates::Merge(duck::unique_ptr<duck::LogicalOperator>& plan) {
   // A fetch that has to be run reads its scans after all.
   for (const auto& scan : std::views::values(scans_)) {
-    if (scan->abridged && scan->aggregate == nullptr) ListInFull(*scan);
+    if (scan->abridged && scan->aggregate == nullptr) PlanInFull(*scan);
   }
   Visit(plan, plan, /*joined=*/false);
 }
@@ -343,7 +365,7 @@ void MergedAggregates::FinishFetch() {
     return scan.claimed->Settle(scan.claimed->TreeWith(wave.row_groups, places), wave.row_groups);
   };
   for (const auto& [plan, scan] : scans_) {
-    if (scan->abridged && !settle(*scan, *scan->wave)) ListInFull(*scan);
+    if (scan->abridged && !settle(*scan, *scan->wave)) PlanInFull(*scan);
     if (scan->claimed && plan->wave) settle(*scan, *plan->wave);
   }
 }

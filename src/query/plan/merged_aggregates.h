@@ -10,6 +10,7 @@
 #include "duckdb/planner/binder.hpp"
 #include "duckdb/planner/operator/logical_get.hpp"
 #include "query/duck.h"
+#include "query/reuse/claimed_scan.h"
 #include "query/scan/scan_plan.h"
 
 namespace lacuna::query {
@@ -42,9 +43,13 @@ class MergedAggregates {
   using Rows = duck::unique_ptr<duck::ColumnDataCollection>;
 
   void FindRecipes(duck::LogicalOperator& op);
+  std::optional<std::vector<RowGroup>> List(Scan& scan, ClaimedScan::Trust trust);
   bool ListWhatMustBeRead(Scan& scan, std::vector<RowGroup>& listed);
-  void ListInFull(Scan& scan);
+  std::optional<std::vector<RowGroup>> ListAgain(Scan& scan);
+  void PlanInFull(Scan& scan);
   Rows ComputeAbridged(Scan& scan);
+  Rows ComputeInFull(Scan& scan, const std::shared_ptr<const Wave>& wave);
+  Rows ComputeJoined(Scan& scan, bool may_be_series);
   Rows Compute(duck::LogicalOperator& root, duck::LogicalOperator& op);
   void Visit(const duck::unique_ptr<duck::LogicalOperator>& root,
              duck::unique_ptr<duck::LogicalOperator>& plan, bool joined);

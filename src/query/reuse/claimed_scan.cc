@@ -4,6 +4,9 @@
 #include <bit>
 #include <utility>
 
+#include "duckdb/planner/expression/bound_conjunction_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/prune/key_set.h"
 #include "query/reuse/purity.h"
 #include "query/reuse/row_group_keys.h"
 #include "query/reuse/store.h"
@@ -42,6 +45,28 @@ void DecodeNote(std::string_view note, std::vector<Strip>& outline, uint64_t& pr
                        std::bit_cast<double>(in.U64()), in.U8()});
   }
   LACUNA_CHECK(in.done());
+}
+
+// Returns false if the test may depend on more than it adds.
+// NOLINTNEXTLINE(misc-no-recursion): only through the ANDs and ORs around a join's keys.
+bool AddTest(const duck::Expression& test, KeyWriter& key) {
+  if (IsPure(test)) {
+    key.Add(KeyPart::kScanFilter, Fingerprint(test));
+    return true;
+  }
+  key.Add(KeyPart::kScanFilter, static_cast<uint64_t>(test.GetExpressionType()));
+  if (const auto set = KeySetOf(test)) {
+    const std::optional<std::vector<int64_t>> keys = set->List();
+    if (!keys) return false;
+    ByteWriter listed;
+    for (const int64_t one : *keys) listed.U64(std::bit_cast<uint64_t>(one));
+    key.Add(KeyPart::kScanFilter, listed.view());
+    return AddTest(*test.Cast<duck::BoundFunctionExpression>().children.front(), key);
+  }
+  if (test.GetExpressionClass() != duck::ExpressionClass::BOUND_CONJUNCTION) return false;
+  const auto& parts = test.Cast<duck::BoundConjunctionExpression>().children;
+  key.Add(KeyPart::kScanFilter, parts.size());
+  return std::ranges::all_of(parts, [&](const ExpressionPtr& part) { return AddTest(*part, key); });
 }
 
 // All that decides which of a file's columns supplies it, and as what.
@@ -172,10 +197,9 @@ bool ClaimedScan::MakeKeys() {
   }
   columns_ = key.Finish();
   const auto add_test = [&](const duck::Expression& test, std::string_view kind) {
-    if (!IsPure(test)) return false;
     KeyWriter own;
     own.Add(KeyPart::kScanFilter, kind);
-    own.Add(KeyPart::kScanFilter, Fingerprint(test));
+    if (!AddTest(test, own)) return false;
     tests_.push_back(own.Finish());
     return true;
   };

@@ -62,6 +62,20 @@ def test_a_query_after_an_append_lists_only_the_last_files(make_cluster, tmp_pat
     assert known["chunks_needed"] == 420 * 9
 
 
+@pytest.mark.parametrize("key", ["sym", "lot"])
+def test_so_does_one_that_joins_a_small_table(cluster, tmp_path, key):
+    append(cluster, tmp_path, range(200))
+    weights = {"sym": list("ABC")} if key == "sym" else {"lot": np.arange(0, 1000, 2, np.int32)}
+    rows = pa.table(weights | {"w": np.arange(len(weights[key]))})
+    cluster.publish("weights", save(tmp_path / "weights.parquet", rows))
+    sql = f"SELECT sum(size * w) FROM t JOIN weights USING ({key})"
+    assert chunks_listed(cluster.host.query(sql)) > 200 * 6
+    append(cluster, tmp_path, [200])
+    answer = cluster.host.query(sql)
+    assert chunks_listed(answer) <= 12 * 6
+    assert answer["rows"] == cluster.host.rows(f"{sql} HAVING median(w) >= 0")
+
+
 def test_a_moving_bound_lists_only_the_files_near_it(cluster, tmp_path):
     append(cluster, tmp_path, range(400))
     sql = "SELECT count(*), sum(size) FROM t WHERE id >= {}"
@@ -146,6 +160,7 @@ class History:
         self.types = {}
         self.versions = []
         self.append(280, "--by-values")
+        self.weigh()
 
     def publish(self, *arguments):
         self.versions.append(self.cluster.publish("t", *arguments))
@@ -163,6 +178,14 @@ class History:
             folder = self.write(f"{self.files:05}", rows_of_file(self.files))
             self.files += 1
         self.publish(folder, "--append", *flags)
+
+    def weigh(self):
+        keys = {"sym": self.draw.sample("ABCD", 2), "k": self.draw.sample(range(1000), 2)}
+        rows = pa.table(keys | {"w": self.draw.sample(range(9), 2)})
+        path = save(
+            self.folder / f"weights-{len(self.versions)}-{self.draw.random()}.parquet", rows
+        )
+        self.cluster.publish("weights", path, "--replace-all")
 
     def any_id(self):
         return self.draw.randrange(self.files * FILE_ROWS)
@@ -213,6 +236,7 @@ class History:
             self.start_a_column_afresh,
             self.widen,
             self.compact,
+            self.weigh,
         ]
         return self.draw.sample(often * 2 + once, 2 * len(often) + len(once))
 
@@ -225,6 +249,9 @@ QUERIES = [
     "SELECT _file LIKE '%1.parquet', sum(size) FROM t {where} GROUP BY 1",
     "SELECT id, size FROM t {where} ORDER BY price * size LIMIT 7",
     "SELECT * FROM (SELECT avg(size) FROM t {where}), (SELECT stddev(lot) FROM t WHERE id % 2 = 0)",
+    "SELECT w, stddev(price) FROM (FROM t {where}) JOIN weights USING (sym) GROUP BY 1 ORDER BY 1",
+    "SELECT sum(size * w) FROM (FROM t {where}) JOIN weights ON k = lot",
+    "SELECT sum(n * w) FROM (SELECT lot k, count(*) n FROM t {where} GROUP BY 1) JOIN weights USING (k)",
 ]
 FILTERS = [
     "",
