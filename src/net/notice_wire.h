@@ -86,10 +86,11 @@ struct TableCursor {
 struct NoticeRequest {
   std::string listener;  // random, for as long as the host runs
   std::map<std::string, TableCursor> tables;
+  bool has_stream = false;  // Without one, a new head ends the wait at the next pulse.
 };
 
 struct TableNews {
-  // It tells whether a spread that has ended was committed. A new head alone ends no wait.
+  // It tells whether a spread that has ended was committed.
   std::optional<format::Token> head;
   std::vector<SpreadNews> spreads;  // One that is not listed has ended.
 };
@@ -129,7 +130,7 @@ LACUNA_GROWN_JSON(SpreadRequest, (table, news, lasts_s, left_open), committed)
 LACUNA_GROWN_JSON(SpreadReply, (files, hosts_fetching), followed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SpreadProgress, known, done, held)
 LACUNA_GROWN_JSON(TableCursor, (head, follows, spreads), columns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeRequest, listener, tables)
+LACUNA_GROWN_JSON(NoticeRequest, (listener, tables), has_stream)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TableNews, head, spreads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NoticeReply, tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TierMarks, revocations, membership, drops)

@@ -1,5 +1,6 @@
 #include "host/follow/live_columns.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "format/token.h"
@@ -26,11 +27,11 @@ bool ReadsAtLeast(uint64_t rows, std::span<const ChunksRead> reads, const FindFo
 
 }  // namespace
 
-void LiveColumns::Observe(const format::Root& root, std::span<const ChunksRead> reads,
+bool LiveColumns::Observe(const format::Root& root, std::span<const ChunksRead> reads,
                           const FindFooter& excerpts, Deadline now) {
   std::erase_if(columns_, [&](const auto& entry) { return now - entry.second.read_at > kMemory; });
   const format::FooterPtr last = reads.empty() ? nullptr : excerpts(reads.back().file);
-  if (!last) return;
+  if (!last) return false;
   std::set<std::string> names;
   for (const uint32_t index : reads.back().chunks) {
     if (const auto place = last->ColumnOf(index)) {
@@ -50,6 +51,7 @@ void LiveColumns::Observe(const format::Root& root, std::span<const ChunksRead> 
     }
     column = {rows, last->id(), now, column.wanted_until};
   }
+  return std::ranges::all_of(names, [&](auto& name) { return now < columns_[name].wanted_until; });
 }
 
 std::set<std::string> LiveColumns::Wanted(Deadline now) const {

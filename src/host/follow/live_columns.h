@@ -22,8 +22,9 @@ class LiveColumns {
   // as long.
   static constexpr Duration kMemory = std::chrono::seconds(10);
 
-  // Of one fill of a query, whose files are in the table's order.
-  void Observe(const format::Root& root, std::span<const ChunksRead> reads,
+  // Of one fill of a query, whose files are in the table's order. Returns whether it read only
+  // columns that are wanted.
+  bool Observe(const format::Root& root, std::span<const ChunksRead> reads,
                const FindFooter& excerpts, Deadline now);
   // As files store them, in lower case.
   std::set<std::string> Wanted(Deadline now) const;

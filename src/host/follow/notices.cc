@@ -222,7 +222,7 @@ net::NoticeRequest Notices::Ask(std::stop_source outdated) {
   std::erase_if(state_->tables, [now = Clock::now()](const auto& entry) {
     return !entry.second.IsListenedTo(now);
   });
-  net::NoticeRequest request{.listener = state_->listener};
+  net::NoticeRequest request{.listener = state_->listener, .has_stream = state_->has_stream};
   // If there are too many, those that users asked for come first, and equals take turns.
   std::vector<std::tuple<bool, uint64_t, std::string>> in_line;
   for (const Deadline now = Clock::now(); const auto& [name, table] : state_->tables)

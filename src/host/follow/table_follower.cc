@@ -99,6 +99,17 @@ TableFollower::TableFollower(const Means& means, const RootPtr& root)
 void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> reads,
                             Predictor::Trust trust) {
   CountStreamed();
+  // Only a version has files that a query can read.
+  for (const ChunksRead& read : reads) NoteCommitted(read.file);
+  if (trust == Predictor::Trust::kLearned) {
+    for (const ChunksRead& read : reads) usefulness_.Read(read.file, read.chunks);
+    const auto excerpts = [&](const Digest& id) {
+      return means_.mirror.GetExcerpt(table_, id, {});
+    };
+    // Frames serve such a query, so there is nothing more to learn from it.
+    if (format::LiveOf(*root) && live_columns_.Observe(*root, reads, excerpts, Clock::now()))
+      return;
+  }
   // A live table's publishes are its rounds, however often it is queried.
   const bool resting = trust == Predictor::Trust::kLearned && format::LiveOf(*root) &&
                        Clock::now() < advanced_at_ + Pace::kRest;
@@ -107,8 +118,6 @@ void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> rea
     if (!advanced.ok()) retry_at_ = After(kRetryPause);
     Log("comparing versions", advanced);
   }
-  // Only a version has files that a query can read.
-  for (const ChunksRead& read : reads) NoteCommitted(read.file);
   if (trust == Predictor::Trust::kStated) {
     if (!stated_) stated_.emplace(StartPredictor(means_.mirror, trust, learned_.root()));
     stated_->Observe(reads, Clock::now());
@@ -116,13 +125,6 @@ void TableFollower::Observe(const RootPtr& root, std::span<const ChunksRead> rea
     return;
   }
   learned_.Observe(reads, Clock::now());
-  if (format::LiveOf(*root)) {
-    const auto excerpts = [&](const Digest& id) {
-      return means_.mirror.GetExcerpt(table_, id, {});
-    };
-    live_columns_.Observe(*root, reads, excerpts, Clock::now());
-  }
-  for (const ChunksRead& read : reads) usefulness_.Read(read.file, read.chunks);
 }
 
 bool TableFollower::RestoreHabits(std::string_view saved, Deadline visited_at) {
@@ -191,13 +193,19 @@ std::set<std::string> TableFollower::ColumnsToStream() {
 Status TableFollower::CatchUp(const format::Token& head) {
   means_.inbox.Store(head, After(kFrameWaitMax), means_.stop);
   CountStreamed();
+  const bool has_staged = !uncommitted_.empty() || !inherited_.empty();
+  const bool has_plans = stated_ || learned_.has_habits() || has_staged;
+  // Queries that keep reading the new rows fetch whatever the frames lack, so no round is needed.
+  if (!has_plans && !live_columns_.Wanted(Clock::now()).empty()) {
+    heard_number_ = head.number;
+    return {};
+  }
   LACUNA_ASSIGN(format::Root fetched, means_.filler.Root(head, means_.stop));
   // A new table of the same name is left for the next query to introduce.
   const bool same_table = format::SameTable(root(), fetched);
   const bool appended = fetched.files_removed == 0 && head.number == heard_number_ + 1;
-  const bool has_staged = !uncommitted_.empty() || !inherited_.empty();
   // Most hosts follow nothing, and leave an append's pages to the query that wants them.
-  if (same_table && (!appended || stated_ || learned_.has_habits() || has_staged)) {
+  if (same_table && (!appended || has_plans)) {
     LACUNA_TRY(Advance(std::make_shared<const format::Root>(std::move(fetched))));
   }
   heard_number_ = head.number;
@@ -525,8 +533,12 @@ TableReport TableFollower::Report() {
   means_.notices.SetLive(table_, format::LiveOf(root()).has_value());
   means_.notices.SetColumns(table_, expected);
   means_.notices.SetStreamedColumns(table_, ColumnsToStream());
+  const std::set<std::string> read_live = live_columns_.Wanted(Clock::now());
+  for (const format::Column& column : root().columns) {
+    if (read_live.contains(format::FoldCase(column.name))) columns.insert(column.name);
+  }
   return {table_,
-          root().number,
+          read_live.empty() ? root().number : heard_number_,
           {columns.begin(), columns.end()},
           {keys.begin(), keys.end()},
           usefulness_.fetched_bytes(),

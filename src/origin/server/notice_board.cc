@@ -315,7 +315,7 @@ net::Task<Status> NoticeBoard::Heartbeat(net::AsyncExchange& exchange) {
   co_return co_await SendStream(exchange, {}, Pulse(exchange, request));
 }
 
-// News of a spread wakes it at once. The marks are looked at with each pulse.
+// News of a spread wakes it at once. The marks and the heads are looked at with each pulse.
 net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
                                      const net::HeartbeatRequest& request) {
   const net::Signal woken(co_await boost::asio::this_coro::executor);
@@ -326,7 +326,7 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
   Deadline in_touch_at = Clock::now();
   Deadline pulse_at = in_touch_at;
   net::HeartbeatReply reply;
-  while (!gone.stop_requested()) {
+  for (bool has_waited = false; !gone.stop_requested();) {
     const Deadline now = Clock::now();
     bool of_spreads = false;
     reply.notices = {};
@@ -338,6 +338,7 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
     reply.cut_off = now - in_touch_at > kCutOffPatience;
     reply.isolated = isolated_;
     if (of_spreads || (request.standby && reply.isolated)) break;
+    if (!reply.notices.tables.empty() && !request.notices.has_stream && has_waited) break;
     if (reply.marks != request.marks || reply.cut_off || now >= deadline) {
       tables_->Release(request.notices);  // The host may now move to another origin.
       break;
@@ -347,6 +348,7 @@ net::Task<Status> NoticeBoard::Pulse(net::AsyncExchange& exchange,
       pulse_at = After(net::kHeartbeatPulse);
     }
     co_await woken.Wait(std::min(deadline, pulse_at));
+    has_waited = true;
   }
   const std::string text = net::ToJson(reply);
   co_return co_await exchange.Write(text);

@@ -159,6 +159,22 @@ def test_a_subscription_needs_no_stream(make_cluster):
         assert waiting.result().token == token
 
 
+def test_a_host_without_a_stream_follows_by_its_heartbeat(make_cluster, open_feed):
+    cluster = make_cluster(clock=True)
+    feed = open_feed(cluster)
+    feed.write()
+    with relay_for(cluster) as relay:
+        relay.refuse["stream"] = Reply(404, b"")
+        lacuna.connect(cluster.host.config).follow(SQL)
+        wait_until(lambda: cluster.host.status()["held_chunks"] == 1, "the first batch")
+        with cluster.origin.controls.clock_at(0):  # So no heartbeat ends by its 20 s.
+            cluster.origin.controls.advance(1)
+            feed.write()
+            cluster.origin.controls.let_pass(3)
+            wait_until(lambda: cluster.host.status()["held_chunks"] == 2, "the second")
+    assert frames_of(cluster.host) == 0
+
+
 def test_no_origin_answers_a_check_without_its_catalog(make_cluster, open_stream):
     cluster = make_cluster(origins=3)
     token = publish(cluster, numbers(1))
