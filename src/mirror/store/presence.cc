@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bytes.h"
 #include "format/bad_sector.h"
 #include "format/byte_source.h"
 #include "format/token.h"
@@ -14,11 +15,10 @@ namespace lacuna::mirror {
 namespace {
 
 constexpr uint64_t kDatabasePageBytes = 4096;
-// Past this, writers index them, since the background has not kept up.
-constexpr size_t kRecentPlacesMax = size_t{1} << 17U;
 constexpr double kClockStepsPerHalfLife = 1e9;
 constexpr std::string_view kFileColumns =
-    "key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, held_bytes, "
+    "files.key, table_name, id, file_size, footer_size, row_groups, leaves, held_chunks, "
+    "held_bytes, "
     "allocated_bytes, loose, retired, coldest";
 
 FileRow ToFileRow(const SqlRow& row) {
@@ -37,6 +37,19 @@ FileRow ToFileRow(const SqlRow& row) {
   return file;
 }
 
+// The layout follows the bits, unless an earlier release wrote them.
+void ReadMap(std::string_view stored, FileRow& file) {
+  const uint64_t map_bytes = ((uint64_t{file.row_groups} * file.leaves) + 7) / 8;
+  const bool has_layout = stored.size() == map_bytes + sizeof(file.layout);
+  file.map = has_layout ? stored.substr(0, map_bytes) : stored;
+  if (has_layout) file.layout = ByteReader(stored.substr(map_bytes)).U64();
+}
+
+void ReadWindow(std::string_view stored, FileRow& file) {
+  if (file.file_size <= kWindowBytesMax) file.window = Window::Decode(stored, file.name.id);
+  file.lost_window = !stored.empty() && !file.window;
+}
+
 Result<uint64_t> QueryNumber(Database& database, std::string_view sql) {
   uint64_t number = 0;
   LACUNA_TRY(database.Query(sql, [&](const SqlRow& row) { number = row.Uint(0); }));
@@ -47,8 +60,8 @@ Status RemoveFile(Database& database, int64_t key) {
   return database.Run("DELETE FROM files WHERE key = ?", key);
 }
 
-// A file's excerpt is the row of `maps` with the negative of its key. It outlasts the replacement
-// of the file's own rows, which is far more frequent.
+// A file's excerpt and window are the row of `maps` with the negative of its key. It outlasts the
+// replacement of the file's own rows, which is far more frequent.
 Status RemoveWithExcerpt(Database& database, int64_t key) {
   LACUNA_TRY(RemoveFile(database, key));
   return database.Run("DELETE FROM maps WHERE key = -?", key);
@@ -75,10 +88,14 @@ Status WriteFile(Database& database, const FileRow& file) {
                             file.held.bytes, file.allocated_bytes, file.loose, file.retired,
                             file.coldest));
   }
-  LACUNA_TRY(
-      database.Run("INSERT OR REPLACE INTO maps VALUES (?, ?, ?)", file.key, file.map, file.heat));
+  ByteWriter map;
+  map.Raw(file.map);
+  map.U64(file.layout);
+  LACUNA_TRY(database.Run("INSERT OR REPLACE INTO maps VALUES (?, ?, ?)", file.key, map.view(),
+                          file.heat));
   if (file.excerpt.empty()) return {};
-  return database.Run("INSERT OR REPLACE INTO maps VALUES (-?, ?, NULL)", file.key, file.excerpt);
+  return database.Run("INSERT OR REPLACE INTO maps VALUES (-?, ?, nullif(?, x''))", file.key,
+                      file.excerpt, file.window ? file.window->Encode(file.name.id) : "");
 }
 
 Status WritePage(Database& database, const PageRow& page) {
@@ -139,8 +156,14 @@ Status Presence::ConnectLocked() {
     const MutexLock lock(totals_mutex_);
     tables_.reset();
   }
-  LACUNA_ASSIGN(database_, Database::Open(file_system_, path_, kPresenceFormatVersion,
-                                          kPresenceSchema, Database::Readers::kAllowed));
+  const auto open = [&](int format) {
+    return Database::Open(file_system_, path_, format, kPresenceSchema,
+                          Database::Readers::kAllowed);
+  };
+  Result<std::unique_ptr<Database>> opened = open(kPresenceFormatVersion);
+  has_segments_format_ = !opened.ok() && opened.error().code == Code::kInvalid;
+  if (has_segments_format_) opened = open(kPresenceFormatWithSegments);
+  LACUNA_ASSIGN(database_, std::move(opened));
   LACUNA_ASSIGN(reader_, Database::OpenReader(file_system_, path_));
   LACUNA_TRY(LoadPlaceLog(*database_));
   return Measure(*database_);
@@ -169,7 +192,9 @@ Status Presence::Recreate() {
 }
 
 Status Presence::Use(const Body& body) {
+  ++waiting_;
   const MutexLock lock(mutex_);
+  --waiting_;
   return Watch(database_, body);
 }
 
@@ -250,11 +275,14 @@ Status Presence::LimitLog(uint64_t bytes) {
 }
 
 Status Presence::Write(const Update& update) {
-  // On a full disk this fails, and an eviction must still be recorded.
-  if (!update.places.empty() && recent_places_.size() > kRecentPlacesMax) {
-    std::ignore = IndexPlaces();
-  }
+  bool raises_format = false;
   const auto write = [&](Database& database) -> Status {
+    raises_format = !has_segments_format_ &&
+                    std::ranges::any_of(
+                        update.files, [](const FileRow& file) { return file.window.has_value(); });
+    if (raises_format)
+      LACUNA_TRY(
+          database.Run(std::format("PRAGMA user_version = {}", kPresenceFormatWithSegments)));
     for (const int64_t key : update.removed_files) LACUNA_TRY(RemoveWithExcerpt(database, key));
     for (const FileRow& file : update.files) LACUNA_TRY(WriteFile(database, file));
     for (const PageRow& page : update.pages) LACUNA_TRY(WritePage(database, page));
@@ -265,22 +293,26 @@ Status Presence::Write(const Update& update) {
   };
   const bool keeps =
       update.removed_files.empty() && std::ranges::all_of(update.places, &PlaceChange::held);
-  return Transact(write, keeps ? Effect::kKeeps : Effect::kRemoves);
+  LACUNA_TRY(Transact(write, keeps ? Effect::kKeeps : Effect::kRemoves));
+  if (raises_format) has_segments_format_ = true;
+  return {};
 }
 
 Status Presence::Settle() { return in_doubt_ ? Write({}) : Status(); }
 
 Result<std::optional<FileRow>> Presence::FindFile(const FileName& name) {
   static const std::string kSql = std::format(
-      "SELECT {}, map, heat, (SELECT map FROM maps AS other WHERE other.key = -files.key) "
-      "FROM files LEFT JOIN maps USING (key) WHERE table_name = ? AND id = ?",
+      "SELECT {}, own.map, own.heat, fixed.map, fixed.heat FROM files "
+      "LEFT JOIN maps AS own ON own.key = files.key "
+      "LEFT JOIN maps AS fixed ON fixed.key = -files.key WHERE table_name = ? AND id = ?",
       kFileColumns);
   std::optional<FileRow> file;
   const auto on_row = [&](const SqlRow& row) {
     file = ToFileRow(row);
-    file->map = row.Bytes(13);
+    ReadMap(row.Bytes(13), *file);
     file->heat = row.Bytes(14);
     file->excerpt = row.Bytes(15);
+    ReadWindow(row.Bytes(16), *file);
   };
   LACUNA_TRY(
       Read([&](Database& database) { return database.Query(kSql, on_row, name.table, name.id); }));
@@ -308,10 +340,40 @@ Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
       kFileColumns);
   std::vector<FileRow> files;
   const auto on_row = [&](const SqlRow& row) {
-    files.emplace_back(ToFileRow(row)).map = row.Bytes(13);
+    ReadMap(row.Bytes(13), files.emplace_back(ToFileRow(row)));
   };
   LACUNA_TRY(Read([&](Database& database) { return database.Query(kSql, on_row, table); }));
   return files;
+}
+
+Result<std::vector<FileRow>> Presence::ListWindows(std::optional<uint64_t> segment) {
+  static const std::string kSql = std::format(
+      "SELECT {}, heat FROM by_segment CROSS JOIN files ON files.key = by_segment.key "
+      "CROSS JOIN maps ON maps.key = -files.key",
+      kFileColumns);
+  std::vector<FileRow> files;
+  const auto on_row = [&](const SqlRow& row) {
+    ReadWindow(row.Bytes(13), files.emplace_back(ToFileRow(row)));
+  };
+  LACUNA_TRY(TakeCensus());
+  LACUNA_TRY(Use([&](Database& database) {
+    return segment ? database.Query(kSql + " WHERE segment = ?", on_row,
+                                    Window::EncodeSegment(*segment))
+                   : database.Query(kSql, on_row);
+  }));
+  return files;
+}
+
+Result<bool> Presence::HasBytesInSegment(uint64_t segment) {
+  bool found = false;
+  LACUNA_TRY(TakeCensus());
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT 1 FROM by_segment CROSS JOIN files USING (key) "
+        "WHERE segment = ? AND (held_chunks > 0 OR allocated_bytes > 0) LIMIT 1",
+        [&](const SqlRow&) { found = true; }, Window::EncodeSegment(segment));
+  }));
+  return found;
 }
 
 Result<std::vector<std::string>> Presence::ListTableNames() {

@@ -19,6 +19,7 @@
 #include "mirror/store/heat.h"
 #include "mirror/store/pin_set.h"
 #include "mirror/store/recent_places.h"
+#include "mirror/store/window.h"
 #include "mirror/types.h"
 
 namespace lacuna::mirror {
@@ -48,11 +49,16 @@ struct FileRow {
   bool loose = false;    // it may have bytes that are not held
   bool retired = false;  // the newest version surveyed does not have it
   Rank coldest = 0;
-  std::string map;  // a bit for each chunk
+  std::string map;      // a bit for each chunk
+  uint64_t layout = 0;  // as in FilePresence
   std::string heat;
   // Of its footer, unchecked. Empty if none is stored, or in an Update to keep the stored one.
   std::string excerpt;
+  // Unless it has a file of its own. It is stored with the excerpt, and never changes.
+  std::optional<Window> window;
+  bool lost_window = false;  // It has one, whose record is damaged.
 
+  bool HasBytes() const { return held.chunks > 0 || allocated_bytes > 0; }
   bool Holds(size_t index) const {
     return index / 8 < map.size() && ((static_cast<uint8_t>(map[index / 8]) >> (index % 8)) & 1U);
   }
@@ -131,7 +137,7 @@ class Presence {
   Status SettleRemovals() { return removal_in_doubt_ ? Settle() : Status(); }
 
   Result<std::optional<FileRow>> FindFile(const FileName& name);
-  // Rows without `map`, `heat` and `excerpt`, in order of key. An empty table means all.
+  // Rows without `map`, `heat`, `excerpt` and `window`, in order of key. An empty table means all.
   Result<std::vector<FileRow>> ListFiles(const std::string& table = {}, int64_t after_key = 0);
   // The rows of the table that have a chunk held, without `heat` and `excerpt`, in order of key.
   Result<std::vector<FileRow>> ListMaps(const std::string& table);
@@ -141,6 +147,10 @@ class Presence {
   // In order of name.
   Result<std::vector<TableUsage>> ListTables(const std::string& after = {},
                                              size_t count_max = INT64_MAX);
+  // The rows that have a window in that segment, or in any. They have no `map`, `heat` or
+  // `excerpt`. These two take the census.
+  Result<std::vector<FileRow>> ListWindows(std::optional<uint64_t> segment = {});
+  Result<bool> HasBytesInSegment(uint64_t segment);
   bool MayHaveFilesOf(const std::string& table) const;
   // The tables that have a file or a root.
   Result<std::vector<std::string>> ListTableNames();
@@ -155,6 +165,9 @@ class Presence {
   // Applies logged place changes to the index, which Write leaves for later to keep commits short.
   // It stops early if `pause`, which it calls between transactions, returns false.
   Status IndexPlaces(const std::function<bool(Duration last_transaction)>& pause = {});
+  // Call it before a Write of that many changes to places. If the backlog is long, it indexes about
+  // as many, so that a large write pays for itself and a small one for no other's.
+  void MakeRoomForPlaces(size_t count);
 
   Result<std::vector<format::Token>> ListRoots(const std::string& table);
   Result<std::optional<std::string>> FindPage(const FileName& name);
@@ -216,6 +229,14 @@ class Presence {
   std::atomic<bool> removal_in_doubt_ = false;
   Mutex index_mutex_;  // Taken before mutex_.
   RecentPlaces recent_places_;
+  struct IndexRound {
+    uint64_t rebuilds = 0;
+    int64_t last_logged = 0;  // `changes` has the rows of the log up to this one.
+    RecentPlaces::Run changes;
+    size_t applied = 0;
+  };
+  std::optional<IndexRound> round_ LACUNA_GUARDED_BY(index_mutex_);
+  std::atomic<int> waiting_ = 0;  // For mutex_.
   // Rows of the log of places: the last that was written, and the last in recent_places_.
   std::atomic<int64_t> last_logged_ = 0;
   std::atomic<int64_t> last_shown_ = 0;
@@ -223,6 +244,7 @@ class Presence {
   std::atomic<uint64_t> rebuilds_ = 0;
   mutable Mutex totals_mutex_;
   Totals totals_ LACUNA_GUARDED_BY(totals_mutex_);
+  std::atomic<bool> has_segments_format_ = false;
   bool has_census_ = false;  // Used only under mutex_.
   std::optional<std::map<std::string, TableUsage>> tables_ LACUNA_GUARDED_BY(totals_mutex_);
 };
