@@ -1,5 +1,7 @@
 # Following a live table
 
+[Streams](streams.md) have since taken over the new rows. Rounds remain for what frames do not bring.
+
 ## The problem
 
 A follower answered every notice: a heartbeat, a root, each level of pages, footers and chunks, and a run of each followed query.

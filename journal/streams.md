@@ -1,0 +1,85 @@
+# Streaming a live table to its hosts
+
+## The problem
+
+A subscriber's update asked for the head, the pages, the footers, the history and the chunks, one after another. With 100 feeds, a host
+beside the origins made 61 requests a second, and a host 40 ms away managed two updates a second. At a site without origins, each small piece
+was claimed through the site's index and taken from another busy host, so 50 such hosts fell 9 s behind. The goals, with 100 feeds, are
+one request and 60 ms of processor time a second for each host, and 0.6 s from a write to an answer at p99.
+
+Four promises had to stay. A token comes only from an origin, after its version is confirmed. Grants and revocations hold. A stalled reader
+costs bounded memory. An origin vouches for the latest version after the question was asked.
+
+## The options
+
+| Option | Why or why not |
+|---|---|
+| Fewer and larger requests: a preview with each head check | An update still waits for a round trip that carries its bytes, and each far host pulls its own copy over the uplink. |
+| **Push each version's new pieces, and relay them at far sites** | Chosen. The bytes arrive while the subscriber rests, and the uplink carries one copy. |
+| One merged file for each version | It halved a host's processor time in a trial with four files a second, but it puts decoding inside the commit. |
+| Relays that also pass on signed heads | An origin answers 5,000 checks a second with 0.04 cores, so there is nothing to save, and relays would need trust. |
+
+[The manual](../docs/streams.md) describes what was built. Three choices shape it.
+
+**A frame is only a cache.** A host keeps frames in memory, unchecked. It stores a piece only when it walks down to it from a token that an origin
+named. So a relay needs no trust, a frame may lack any piece, and a small file that was merged before anybody asked is never written. The
+fill that follows is the ordinary one, and it finds nothing missing.
+
+**Every host keeps its own stream to an origin.** Heads and head checks travel on it, and only frames go through relays. The origin also tells a
+relay's child when a frame exists. So the child knows that a frame is late without a timeout for silence, and a dead relay costs it a round trip.
+
+**A sender keeps no queue for a reader.** Each table has one window of recent frames, and a reader is a position in it. One that falls behind skips
+to the newest frame.
+
+The sender, the receiver and the tree of relays are state machines without sockets or clocks, in `src/net/frames`. `src/sim/frames` runs them.
+
+## What each step gives
+
+`bench.live_path --near 2 --far 2`, with 100 feeds and nine origins. The machine had a load of 60 to 70 on 32 cores, and the benchmark ran at a
+high priority. Each row is one run, so the counts are firmer than the times. Pairs are for a near host and a far one.
+
+| | Requests a second | Processor ms a second | Write to answer, p99, s |
+|---|---|---|---|
+| Before | 25 | 169, 122 | 0.79, 1.34 |
+| Streams and relays, with four updates a second | 0.3 | 132, 129 | 0.70, 0.91 |
+| And an update lists only the pages that are new | 0.3 | 106, 99 | |
+| And the follower rests while frames serve the readers | 0.14 | 88, 81 | 0.72, 0.66 |
+
+The far host's 122 ms in the first row bought only two updates a second. A host now also sends about four head checks a second on its stream.
+The origins used 10.7 ms for each append before, and 10.4 ms after.
+
+In the simulator, 1,000 hosts take one copy of each frame over the uplink. A relay that dies or lies costs its children one round trip. One that
+is paused or cut off costs two, since the first is spent finding out.
+
+## What stops the rest
+
+Receiving, hashing and syncing ten frames, and totalling four updates, need about 30 ms a second. Of a host's 88 ms, the worker takes 40 for the
+queries. Over half of the daemon's 46 goes to storing the small files.
+
+A write is confirmed after 0.41 s at p99 on that machine. It then waits up to 0.25 s for the subscription's next turn, and the update takes about
+0.06 s. So the rest of the delay is in the commit, and streams cannot shorten it.
+
+## What stays
+
+I meant to delete previews and the follower's pace, and both still have a job. A preview takes a cold query at a far site from 5.4 round trips to 2.3,
+and that host has no stream yet. The pace serves what frames do not bring: a busy table that is not live, a habit that reads only some row groups,
+and the gap after a skip. A host without a stream hears of a new head through its heartbeat, within a second.
+
+A query's own head check is still a request. The origin counts those requests to tell a host that it is in a herd.
+
+## Wrong guesses
+
+- I spread a far site's hosts over three origins, for safety. Each origin made its own tree, so two hosts took 830 KB a second over the uplink
+  in place of 418. Now they try the origins in one order, and the next origin takes over when one fails.
+- I let the follower go on learning from a subscriber's queries. Once an update listed only its new pages, comparing trees for the follower took 19 ms
+  a second, a quarter of the daemon's time. It now learns nothing from a query that frames serve, and takes 3%.
+- I removed heads from the heartbeat altogether. A host of 0.5.0, or one whose stream is refused, then followed a table 20 s late.
+- The simulator found four mistakes in the relays. A complaint that crossed a change of parent blamed the new parent, so it now names the relay.
+  A second failure overwrote the number of the first missing frame. "After frame 0" meant both "from the start" and "from now". Trees that a failure had
+  split never joined again, so the uplink kept carrying two copies.
+
+## Known costs
+
+- A relay that leaves pieces out is not blamed. Its children fetch them from the origins, as they did before streams.
+- An origin cannot tell a bad relay from a child with a bad link, so such a child makes sound relays suspect for 30 s.
+- A relay listens on a port that the system picks. Behind a firewall, every host takes its frames from the origins.
