@@ -80,7 +80,7 @@ size_t Turns::Width(const Company& company) const {
     const bool is_late = world_.now() - started_at_ > tuning_.meeting_round_trips * place_.distance;
     return is_late && (open > 0 || company.proven) ? open : std::max(share, open);
   }
-  const size_t wanted = std::max(share, lanes_.measured_width());
+  const size_t wanted = std::max({share, lanes_.measured_width(), lanes_.kept_width()});
   // A new connection that would hardly be past its slow start at the end would put the end off.
   const double rate = lanes_.bytes_per_second() + exchange_.bytes_per_second();
   const bool ends_soon = static_cast<double>(wants_.missing() * wants_.mean_cost()) <
@@ -91,13 +91,22 @@ size_t Turns::Width(const Company& company) const {
 size_t Turns::SiteBatches(bool reading) const {
   const size_t usual = reading ? tuning_.site_batches_max : tuning_.site_batches_to_join;
   if (lanes_.opening()) return std::max(usual, lanes_.width());
-  // Lanes that are as fast as their windows allow leave room on the uplink.
-  return lanes_.measured_width() > tuning_.width_min ? std::max(usual, tuning_.width_max) : usual;
+  const bool is_wide = std::max(lanes_.measured_width(), lanes_.kept_width()) > tuning_.width_min;
+  return is_wide ? std::max(usual, tuning_.width_max) : usual;
 }
 
 uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
   if (lanes_.opening()) return tuning_.opening_batch_bytes;
   const auto mean_bytes = static_cast<double>(wants_.mean_cost());
+  if (const auto kept = static_cast<double>(lanes_.kept_width()); kept > 0) {
+    const double even = tuning_.share_of_open * static_cast<double>(open_pieces) * mean_bytes /
+                        (kept * static_cast<double>(1 + company.alike));
+    // On a narrow uplink each of these lanes is slow, and their last batches must end together.
+    const double least =
+        lanes_.bytes_per_second() / kept * tuning_.batch_round_trips_min * Seconds(place_.distance);
+    return static_cast<uint64_t>(
+        std::clamp(even, std::min(least, tuning_.share_bytes_min), tuning_.share_bytes_max));
+  }
   // What one round leaves over may need a new connection, with a slow start of its own.
   auto lanes = static_cast<double>(lanes_.width());
   const bool one_round = static_cast<double>(wants_.total_cost()) <=

@@ -85,7 +85,7 @@ std::vector<Copies::Standing> Lanes::Standings() const {
     const int patiences = lane.manner.spare ? tuning_.spare_redial_patiences : 2;
     standing.silent = lane.silent;
     standing.redial = lane.silent && !lane.redial && lane.silence >= patiences * Patience();
-    if (std::cmp_greater_equal(count, std::max(tuning_.origin_lanes_max, width())))
+    if (std::cmp_greater_equal(count, std::max({tuning_.origin_lanes_max, width(), kept_width()})))
       standing.free = false;
   }
   return standings;
@@ -453,21 +453,38 @@ double Lanes::bytes_per_second() const {
   return std::max(rate, period_rate_);
 }
 
+// Each lane holds a buffer for the piece that it is receiving.
+size_t Lanes::LanesInMemory() const {
+  return tuning_.checking_bytes_max / std::max<uint64_t>(1, wants_.mean_cost());
+}
+
 size_t Lanes::WidthFor(double bytes_per_second) const {
   const double in_flight = bytes_per_second * Seconds(carrier_.RoundTrip());
   const double width = tuning_.width_factor * in_flight / tuning_.connection_window_bytes;
-  return std::clamp(static_cast<size_t>(width), tuning_.width_min, tuning_.width_max);
+  const size_t most = std::clamp(LanesInMemory(), tuning_.width_max / 2, tuning_.width_max);
+  return std::clamp(static_cast<size_t>(width), tuning_.width_min, most);
 }
 
 // Where round trips are short, a few lanes fill even a fast link.
 size_t Lanes::OpeningWidth() const {
-  return std::min<size_t>(wants_.total_cost() / tuning_.bytes_per_opening_lane,
-                          WidthFor(tuning_.link_bytes_per_second_max));
+  return std::min<size_t>({wants_.total_cost() / tuning_.bytes_per_opening_lane, LanesInMemory(),
+                           WidthFor(tuning_.link_bytes_per_second_max)});
+}
+
+bool Lanes::OpensWide() const {
+  return OpeningWidth() > WidthFor(tuning_.link_bytes_per_second_min);
+}
+
+size_t Lanes::kept_width() const {
+  if (!OpensWide() || opening()) return 0;
+  const double in_flight = bytes_per_second() * Seconds(carrier_.RoundTrip());
+  return std::min(lanes_.size() + warm(),
+                  static_cast<size_t>(in_flight) / tuning_.far_bytes_per_origin);
 }
 
 bool Lanes::opening() const {
   return carrier_.now() - created_at_ < tuning_.opening_round_trips * carrier_.RoundTrip() &&
-         OpeningWidth() > WidthFor(tuning_.link_bytes_per_second_min);
+         OpensWide();
 }
 
 size_t Lanes::width() const {

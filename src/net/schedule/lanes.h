@@ -79,6 +79,9 @@ class Lanes {
   size_t measured_width() const { return WidthFor(bytes_per_second()); }
   // Whether width() is for a link that may be fast, since no connection can have shown that yet.
   bool opening() const;
+  // How many lanes a download that opened wide keeps afterwards, and otherwise zero. Connections
+  // that have shared a narrow link speed up only slowly, so fewer of them would leave it idle.
+  size_t kept_width() const;
   // The connections that its lanes have used and left idle. They are past their slow starts.
   size_t warm() const;
   // From all origins, over the last few round trips.
@@ -141,7 +144,9 @@ class Lanes {
   double PeriodSeconds() const { return std::max(batch_seconds(), Seconds(Patience())); }
   double Age(const Lane& lane) const { return Seconds(carrier_.now() - lane.started_at); }
   size_t WidthFor(double bytes_per_second) const;
+  size_t LanesInMemory() const;
   size_t OpeningWidth() const;
+  bool OpensWide() const;
   double MeanRate(const Lane& lane) const;
   static double BytesLeft(const Lane& lane);
   bool IsLong(const Lane& lane) const;

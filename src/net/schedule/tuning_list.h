@@ -144,7 +144,7 @@ LACUNA_KNOB(size_t, width_min, 3)
 LACUNA_KNOB(size_t, width_max, 64)
 // A new connection takes this many round trips to reach its speed, so there is no time to learn the
 // uplink's rate first. For that long, a site reads a long list on one lane for each so many bytes,
-// up to width_max. It then keeps as many as its rate needs. journal/far-start.md has the numbers.
+// up to width_max. It then keeps them. journal/far-start.md has the numbers.
 LACUNA_KNOB(int, opening_round_trips, 12)
 LACUNA_KNOB(uint64_t, bytes_per_opening_lane, uint64_t{10} << 20U)
 // The uplink may prove narrow, so a first batch leaves part of those bytes for fewer lanes.
@@ -163,6 +163,7 @@ LACUNA_KNOB(double, share_bytes_max, 12e6)
 LACUNA_KNOB(double, lanes_filled, 0.8)
 LACUNA_KNOB(double, own_share_bytes_max, 32e6)
 LACUNA_KNOB(double, batch_round_trips, 12)
+LACUNA_KNOB(double, batch_round_trips_min, 5)
 LACUNA_KNOB(int, meeting_round_trips, 4)
 
 // ---- A site's index. journal/site-cache.md has what was measured.
