@@ -8,6 +8,7 @@
 
 #include "base/result_testing.h"
 #include "format/format_testing.h"
+#include "format/rules_since.h"
 #include "format/tree/tree_edit.h"
 
 namespace lacuna::format {
@@ -305,6 +306,17 @@ TEST(Root, TakesFormatTwoOnlyForWhatFormatOneLacks) {
     EXPECT_EQ(root.Encode()[4], 2);
     EXPECT_EQ(Root::Parse(root.Encode()).value(), root);
   }
+}
+
+TEST(Root, OfAnUpgradedTableHasFormatFiveWithMovesAndWithout) {
+  Root root{.table = "ticks", .number = 3};
+  MarkUpgraded(root);
+  for (const std::optional<Digest>& moves : {std::optional<Digest>(), std::optional(Sha256("m"))}) {
+    root.tree.moves = moves;
+    EXPECT_EQ(root.Encode()[4], 5);
+    EXPECT_EQ(Root::Parse(root.Encode()).value(), root);
+  }
+  EXPECT_EQ(RulesSince(root), 3);
 }
 
 TEST(Root, NumberThatNoTokenCanNameIsRefused) {

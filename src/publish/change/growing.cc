@@ -132,7 +132,7 @@ Status TrackGrowingFiles(Table& table, const Change& change, std::span<const Rem
       LACUNA_TRY(contents.Load({&closed.id, 1}));
       contents.Recall(closed, rules::Place::Of(given->entry.partition, given->source));
       contents.NoteSource(closed, given->source);
-      contents.NoteComing(closed, ComingOf(*given, draft.number));
+      LACUNA_TRY(contents.NoteComing(closed, ComingOf(*given, draft.number)));
       sources.erase(name);
     } else if (!change.overrules_folds) {
       CheckNotClosed(change, name, source, arrivals, problems);

@@ -50,11 +50,11 @@ Status CheckAddition(Table& table, const format::Root& draft, const Change& chan
   std::vector<std::string> folders = {""};
   for (size_t end = name.find('/'); end != name.npos; end = name.find('/', end + 1))
     folders.push_back(name.substr(0, end + 1));
-  // A file that is named alone still gets the values of the `column=value` folders above it.
-  std::string above;
-  for (const Path& part : file.source.parent_path()) {
-    above = part.native().find('=') != above.npos ? above + part.native() + '/' : "";
-    if (!above.empty()) folders.push_back(above);
+  // The scope's name may start at any folder above the file's.
+  const std::string above = file.source.parent_path().native() + '/';
+  for (size_t start = above.find('/'); start != above.npos; start = above.find('/', start + 1)) {
+    for (size_t end = above.find('/', start + 1); end != above.npos; end = above.find('/', end + 1))
+      folders.push_back(above.substr(start + 1, end - start));
   }
   std::vector<std::string> keys(folders.size());
   std::ranges::transform(folders, keys.begin(), rules::RefilledKey);
@@ -86,18 +86,20 @@ Status TrackReplacements(Table& table, const format::Root& draft, const Change& 
   for (const StagedFile* file : arrivals.files) {
     // A rewrite has only rows that the table had.
     if (file->intent.rewrites) continue;
-    if (change.replace_all) {
-      notes[rules::RefilledKey("")] = version;
-    } else if (change.replaces_rows) {
+    if (change.replace_all) notes[rules::RefilledKey("")] = version;
+    // Files that are appended beside a deletion or a removal may have its rows too.
+    if (!change.delete_where.empty()) {
       notes[rules::kConditionPrefix] = version;
       notes[rules::kConditionPrefix + version] =
           change.delete_where.size() <= kConditionBytesMax ? change.delete_where : "true";
-    } else if (const auto term = arrivals.terms.find(file->entry.name);
-               term != arrivals.terms.end()) {
-      const std::string& scope = terms.all()[term->second].text;
-      if (scope.ends_with('/')) notes[rules::RefilledKey(scope)] = version;
-    } else if (file->seen_in.value_or(draft.number) + 1 < draft.number && !file->intent.doubles &&
-               file->entry.live_rows() > 0 && problems.empty()) {
+    }
+    const std::optional<size_t> term = terms.Of(file->entry.name);
+    if (term && terms.all()[*term].text.ends_with('/'))
+      notes[rules::RefilledKey(terms.all()[*term].text)] = version;
+    // A replacement has a basis of its own.
+    if (!term && !change.replace_all && !change.replaces_rows && !file->intent.doubles &&
+        file->seen_in.value_or(draft.number) + 1 < draft.number && file->entry.live_rows() > 0 &&
+        problems.empty()) {
       LACUNA_TRY(CheckAddition(table, draft, change, *file, workspace, problems));
     }
   }

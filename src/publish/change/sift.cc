@@ -116,7 +116,7 @@ Status RecordFile(const Change& change, uint64_t version, const rules::File& fil
   contents.Add(published, more.place,
                is_asked ? rules::Contents::Intent::kDuplicate : rules::Contents::Intent::kOnce);
   if (!syncs) contents.NoteSource(published, given.source);
-  if (!syncs) contents.NoteComing(published, ComingOf(given, version));
+  if (!syncs) LACUNA_TRY(contents.NoteComing(published, ComingOf(given, version)));
   // An export's names are those of another table's files, whose rows it may have moved.
   if (given.exported && !more.term && !change.is_narrowed && !syncs) {
     contents.SetFold(published.name, rules::Fold());

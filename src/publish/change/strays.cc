@@ -23,14 +23,24 @@ struct Known {
   Coming coming;
 };
 
-// Whether the file's path had `folder`, starting above the first part of its name.
-bool LayIn(const Known& known, const std::string& folder) {
-  if (!known.coming.base) return false;
+// Whether the file lay in `folder`, though its name does not start there. `bases` are where the
+// names of the folder's own files start.
+bool LayIn(const Known& known, const std::string& folder,
+           const std::set<std::optional<rules::FolderHashes>>& bases) {
+  // Names that start at the same place lack no folder, whatever those above are called.
+  if (!known.coming.base || bases.contains(known.coming.base)) return false;
   rules::FolderHashes path = *known.coming.base;
   std::ranges::copy(rules::HashFolders(Path(known.file.name).parent_path()),
                     std::back_inserter(path));
-  const auto found = std::ranges::search(path, rules::HashFolders(folder));
-  return found.begin() - path.begin() < std::ssize(*known.coming.base);
+  const rules::FolderHashes wanted = rules::HashFolders(folder);
+  for (auto at = path.begin(); path.end() - at >= std::ssize(wanted); ++at) {
+    // Further down, as in xnys/mon/, only the very folder of the scope's files counts.
+    if (std::equal(wanted.begin(), wanted.end(), at) &&
+        (at - path.begin() < std::ssize(*known.coming.base) ||
+         bases.contains(rules::FolderHashes(path.begin(), at))))
+      return true;
+  }
+  return false;
 }
 
 class Tracker {
@@ -127,15 +137,13 @@ class Tracker {
     const std::string key = rules::AboveKey(rules::HashFolders(folder).front());
     LACUNA_ASSIGN(const auto is_above_some, format::FindNotes(head_.tree, table_, {&key, 1}));
     if (is_above_some.front().empty()) return strays;
-    // Names that start where the scope's do lack no folder, whatever those above are called.
     std::set<std::optional<rules::FolderHashes>> bases;
     for (const Known& known : own) bases.insert(known.coming.base);
     for (const StagedFile* file : given)
       bases.insert(rules::BaseOf(file->entry.name, file->source));
     LACUNA_ASSIGN(const std::vector<Known> staying, ListStaying({}));
     for (const Known& known : staying) {
-      if (LayIn(known, folder) && !bases.contains(known.coming.base))
-        strays.push_back(known.file.name);
+      if (LayIn(known, folder, bases)) strays.push_back(known.file.name);
     }
     return strays;
   }
@@ -187,10 +195,11 @@ class Tracker {
     if (!strays.empty()) {
       TypedCommand both = change_.typed;
       for (const std::string& name : strays) both = both.With("--remove", name);
-      return refuse(std::format("'{}' came from such a folder too, but its name lacks the folder. "
-                                "To take such files out as well",
-                                strays.front()),
-                    both);
+      return refuse(
+          std::format("'{}' came from such a folder too, but its name does not start with it. "
+                      "To take such files out as well",
+                      strays.front()),
+          both);
     }
     const auto has_no_base = [](const Known& known) { return !known.coming.base; };
     const bool is_old = is_folder && !given.empty() && std::ranges::any_of(own, has_no_base);

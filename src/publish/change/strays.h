@@ -1,6 +1,6 @@
 // By names, a replacement trusts that no row of its scope lies under a name outside it. That trust
-// ends in two ways. A file may have come from the scope's folder under a name that lacks the
-// folder. Or rows may have been taken out of the scope, and have come back in any later file.
+// ends in two ways. A file may have come from the scope's folder under a name that starts
+// elsewhere. Or rows may have been taken out of the scope, and have come back in any later file.
 #pragma once
 
 #include <span>

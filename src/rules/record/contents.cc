@@ -185,7 +185,11 @@ void Contents::NoteSource(const Published& file, const Path& source) {
   notes_[SourceKey(source)] = out.Take();
 }
 
-void Contents::NoteComing(const Published& file, const Coming& coming) {
+Status Contents::NoteComing(const Published& file, const Coming& coming) {
+  // If its first folder lay above other files' names, those may start at any of its later ones.
+  const FolderHashes own = HashFolders(Path(file.name).parent_path());
+  LACUNA_ASSIGN(const std::string is_above, own.size() < 2 ? "" : Note(AboveKey(own.front())));
+  for (size_t i = 1; i < own.size() && !is_above.empty(); ++i) notes_[AboveKey(own[i])] = "1";
   const FolderHashes base = coming.base.value_or(FolderHashes());
   ByteWriter came;
   came.Varint(coming.version);
@@ -197,6 +201,7 @@ void Contents::NoteComing(const Published& file, const Coming& coming) {
     notes_[AboveKey(folder)] = "1";
   }
   notes_[CameKey(file)] = came.Take();
+  return {};
 }
 
 void Contents::Recall(const Published& file, Place place) {

@@ -95,7 +95,7 @@ class Contents {
   // A file of the version being drafted, whose id is loaded.
   void Add(const Published& file, Place place, Intent intent);
   void NoteSource(const Published& file, const Path& source);
-  void NoteComing(const Published& file, const Coming& coming);
+  Status NoteComing(const Published& file, const Coming& coming);
   // A file that some earlier version had.
   void Recall(const Published& file, Place place);
   // Without a fold, the name is only one of FormerNames().

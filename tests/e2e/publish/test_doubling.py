@@ -51,6 +51,15 @@ NAMES_WITHOUT_FOLDERS = {
         refused outside_scope ./out --replace jan/2/
         follow 2
         rows 20 21 21""",
+    "its name starts further up": f"""{DAYS}
+        write lake/tue/late 22
+        publish ./lake/tue/late.parquet --base ./
+        write lake/xnys/tue/a 23
+        publish ./lake/xnys --base ./
+        write out/tue/a 20 21 22
+        refused outside_scope ./out --replace tue/
+        follow 1
+        rows 10 11 20 21 22 23""",
     "its folder is removed": f"""{DAYS}
         write lake/mon/late 12
         publish ./lake/mon/late.parquet
@@ -129,6 +138,9 @@ OVERTAKEN = {
         rows 10 11 12 {rest}"""
     for table, folder, addition, replacement, rest in (
         (DAYS, "mon", "./lake", "--replace mon/", "20 21"),
+        (DAYS, "mon", "./lake/mon/b.parquet", "--replace mon/ --keep-name", "20 21"),
+        (DAYS, "mon", "./lake", "--remove mon/ --before tue/a.parquet", "20 21"),
+        (DAYS, "mon", "./lake", "--delete-where id<20 --before tue/a.parquet --by-values", "20 21"),
         (DAYS, "mon", "./lake/mon/b.parquet", "--replace-all", ""),
         (DAYS, "mon", "./lake/mon/b.parquet", "--replace-where id<20 --by-values", "20 21"),
         (PARTITIONS, "day=1", "./lake/day=1/b.parquet", "--replace day=1/", "20 21"),
