@@ -44,6 +44,7 @@ machine.
 | `regr_slope`, likewise | 1.01 to 1.06 | 5.33 to 5.42 |
 
 We had taken those two for rare enough to be slow. But a rolling slope is an everyday query, so regressions and higher moments now have
-folds too, and each takes 0.15 seconds.
+folds too, and each takes 0.15 seconds. Their first form lost half its digits on
+prices near 1e12, which an older test caught. Each state now counts from its first value.
 
 The tests are in tests/e2e/query/test_spilled_frames.py.

@@ -62,7 +62,7 @@ Wide Identity(const duck::interval_t& value) {
   value.Normalize(months, days, micros);
   return {months, (days * duck::Interval::MICROS_PER_DAY) + micros};
 }
-const string_t& Identity(const string_t& value) { return value; }
+string_t Identity(const string_t& value) { return value; }
 
 string_t Kept(const string_t& text, duck::ArenaAllocator& arena) {
   void* copy = std::memcpy(arena.Allocate(text.GetSize()), text.GetData(), text.GetSize());
@@ -177,7 +177,7 @@ class GroupNumbers::Key::Of final : public Key {
   // A new value gets `size_`.
   uint32_t Find(size_t place) {
     if (!rows_.validity.RowIsValid(place)) return null_ = std::min(null_, size_);
-    const Name& name = Identity(ValueAt(place));
+    const Name name = Identity(ValueAt(place));
     if constexpr (std::is_same_v<T, string_t>) {
       if (!name.IsInlined()) {
         const auto known = numbers_.find(name);

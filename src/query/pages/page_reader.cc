@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "query/pages/plain_values.h"
@@ -116,12 +117,10 @@ bool PageReader::OpenPage(const Page& page) {
   if (engine_->MaxDefine() > 0 && page.levels) {
     level_runs_ = {*page.levels, 1};
   } else if (engine_->MaxDefine() > 0) {
-    if (bytes->size() < sizeof(uint32_t)) return false;
-    const auto length = duck::Load<uint32_t>(duck::const_data_ptr_cast(bytes->data()));
-    bytes->remove_prefix(sizeof length);
-    if (length > bytes->size()) return false;
-    level_runs_ = {bytes->substr(0, length), 1};
-    bytes->remove_prefix(length);
+    ByteReader in(*bytes);
+    level_runs_ = {in.Raw(in.U32()), 1};
+    if (!in.ok()) return false;
+    bytes = in.rest();
   }
   next_row_ = page_start_;
   if (page.form == Form::kPlain) {

@@ -11,8 +11,7 @@ constexpr uint64_t kTopBytesMax = uint64_t{4} << 20;
 }  // namespace
 
 LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape)
-    : context_(context),
-      recipe_(recipe),
+    : recipe_(recipe),
       reader_(context, shape),
       tested_(context),
       make_groups_(context),

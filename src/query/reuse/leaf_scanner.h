@@ -33,7 +33,6 @@ class LeafScanner {
   bool Filter(duck::DataChunk& rows);
   void Compete(duck::DataChunk& rows, TopRows& partial);
 
-  duck::ClientContext& context_;
   const Recipe& recipe_;
   RowGroupReader reader_;
   RowValues tested_;

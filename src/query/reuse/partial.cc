@@ -90,7 +90,8 @@ void Accumulator::ForEachBatch(const std::string& partial, const Visit& visit) {
     const uint64_t count = in.U64();
     LACUNA_CHECK(count <= STANDARD_VECTOR_SIZE);
     for (const auto& tally : table_.tallies())
-      states.push_back(duck::const_data_ptr_cast(in.Raw(count * tally->width()).data()));
+      states.push_back(
+          reinterpret_cast<duck::const_data_ptr_t>(in.Raw(count * tally->width()).data()));
     keys_.Reset();
     keys_.SetCardinality(count);
     for (duck::Vector& column : keys_.data) ReadColumn(in, count, column);

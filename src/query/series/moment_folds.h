@@ -1,5 +1,8 @@
 // Folds (folds.h) for regressions and higher moments in a moving frame. They give the nulls, NaNs
 // and errors of the exact forms in sums/exact_aggregates.cc, but round as they go.
+//
+// A state counts its mean from a *level*, which is its first value. A mean near 1e12 would
+// otherwise have too few digits for the distances from it.
 #pragma once
 
 #include <cmath>
@@ -18,6 +21,21 @@ inline double FiniteSpread(double spread, double rows, const char* name) {
 
 struct RegressionFold : PairFold {
   enum class Kind : uint8_t { kSlope, kIntercept, kFit, kSquaresOfX, kSquaresOfY, kProducts };
+  struct State : PairFold::State {
+    Input levels;
+  };
+
+  static void Add(State& state, const Input& input) {
+    const Moments x = MomentsOf(input.first * 0);
+    const Moments y = MomentsOf(input.second * 0);
+    state = Join(state, {{x, y, x.squares + y.squares}, input});
+  }
+  static State Join(const State& one, State other) {
+    if (one.x.weight == 0) return other;
+    other.x.mean += other.levels.first - one.levels.first;
+    other.y.mean += other.levels.second - one.levels.second;
+    return {PairFold::Join(one, other), one.levels};
+  }
 
   bool Finish(const State& state, Result& result) const {
     const auto squares = [](const Moments& of) {
@@ -36,7 +54,7 @@ struct RegressionFold : PairFold {
     }
     if (x == 0 || (kind == Kind::kFit && state.x.weight == 1)) return false;
     if (kind == Kind::kIntercept) {
-      result = state.y.mean - (slope * state.x.mean);
+      result = state.levels.second + state.y.mean - (slope * (state.levels.first + state.x.mean));
     } else {
       const double y = squares(state.y);
       result = y != 0 ? slope * (state.products / y) : 1;
@@ -54,15 +72,19 @@ struct HigherMomentsFold : OfOneColumn<double> {
     Moments low;
     double cubes = 0;
     double fourths = 0;
+    double level = 0;
   };
   using Result = double;
 
-  static void Add(State& state, double input) { state = Join(state, {MomentsOf(input)}); }
-  static State Join(const State& one, const State& other) {
+  static void Add(State& state, double input) {
+    state = Join(state, {.low = MomentsOf(input * 0), .level = input});
+  }
+  static State Join(const State& one, State other) {
     const double m = one.low.weight;
     const double n = other.low.weight;
     if (m == 0) return other;
     if (n == 0) return one;
+    other.low.mean += other.level - one.level;
     const double gap = other.low.mean - one.low.mean;
     const double step = gap / (m + n);
     const double base = gap * step * step * m * n;
@@ -73,7 +95,7 @@ struct HigherMomentsFold : OfOneColumn<double> {
         (6 * step * step * ((m * m * other.low.squares) + (n * n * one.low.squares))) +
         (4 * step * ((m * other.cubes) - (n * one.cubes)));
     return {one.low + other.low, one.cubes + other.cubes + cubes,
-            one.fourths + other.fourths + fourths};
+            one.fourths + other.fourths + fourths, one.level};
   }
 
   bool Finish(const State& state, Result& result) const {

@@ -3,6 +3,13 @@
 // All give the same bits.
 #pragma once
 
+// Before a loop whose output may be one of its inputs, but overlaps none otherwise.
+#ifdef __clang__
+#define LACUNA_IN_PLACE
+#else
+#define LACUNA_IN_PLACE _Pragma("GCC ivdep")
+#endif
+
 // The loader picks before a sanitizer has started, so a sanitized build has only the plainest.
 #if defined(__clang__) || defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
 #define LACUNA_CLONED [[gnu::flatten]]

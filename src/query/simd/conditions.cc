@@ -58,7 +58,7 @@ LACUNA_CLONED void Join(bool is_or, Condition one, Condition other, std::span<ui
   const size_t count = truth.size();
   WithValid(one.valid, [=](auto one_valid) {
     WithValid(other.valid, [=](auto other_valid) {
-#pragma GCC ivdep
+      LACUNA_IN_PLACE
       for (size_t i = 0; i < count; ++i) {
         const uint8_t decided =
             (one_valid(i) & (one.truth[i] ^ flip)) | (other_valid(i) & (other.truth[i] ^ flip));

@@ -82,7 +82,7 @@ LACUNA_CLONED bool ReadBits(const uint64_t* bits, const uint32_t* codes, std::sp
 }
 
 LACUNA_CLONED void Both(std::span<const uint8_t> one, const uint8_t* other, uint8_t* out) {
-#pragma GCC ivdep
+  LACUNA_IN_PLACE
   for (size_t i = 0; i < one.size(); ++i) out[i] = one[i] & other[i];
 }
 

@@ -43,7 +43,7 @@ struct Pairs : Powers<0> {
 
 // A product is the sum of its factors' logarithms, of which it keeps 11 bits more than a double
 // has.
-struct Factors : Powers<0> {
+struct Factors : OfDoubles {
   void Add(double value) {
     ++rows;
     is_negative ^= std::signbit(value);

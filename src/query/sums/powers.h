@@ -26,16 +26,19 @@ struct Powers : Powers<kCount - 1> {
   ExactSum<kCount> sum;
 };
 
-template <>
-struct Powers<0> {
+struct OfDoubles {
   using Input = double;
   static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
     ForEachValue<double>(arguments, count, visit);
   }
-  void Add(double /*value*/) { ++rows; }
-  void Merge(const Powers& other) { rows += other.rows; }
 
   int64_t rows = 0;
+};
+
+template <>
+struct Powers<0> : OfDoubles {
+  void Add(double /*value*/) { ++rows; }
+  void Merge(const Powers& other) { rows += other.rows; }
 };
 
 // Whether it is the exact sum or mean of doubles, whose state is a Powers<1>.
