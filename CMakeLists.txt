@@ -53,6 +53,8 @@ target_compile_definitions(lacuna_cli PUBLIC CLI11_COMPILE) # See src/cli/cli11.
 lacuna_folder(sim lacuna_fill lacuna_origin lacuna_publish)
 add_executable(herd_sim src/sim/herd/main.cc)
 target_link_libraries(herd_sim PRIVATE lacuna_sim)
+add_executable(repair_sim src/sim/repair/main.cc)
+target_link_libraries(repair_sim PRIVATE lacuna_sim)
 add_executable(power_cuts src/sim/main.cc)
 target_link_libraries(power_cuts PRIVATE lacuna_sim_testing)
 

@@ -21,7 +21,7 @@ FolderLayout OriginLayout() {
   return {.node = "origin",
           .proofs = {{"lock", "blobs"}, {"leases.db", "blobs"}, {"leases.db", "lock"}},
           .names = {"uploads", "merging", "parts", "bucket", "pulse", "spare-room", "clock.json*",
-                    "ledger.db*", "catalog.db*", "leases.db*"}};
+                    "scrub-place*", "ledger.db*", "catalog.db*", "leases.db*"}};
 }
 
 Result<std::unique_ptr<CatalogStore>> OpenCatalogStore(FileSystem& file_system,

@@ -17,6 +17,7 @@
 #include "origin/retention_service.h"
 #include "origin/store/blob_store.h"
 #include "origin/store/leases.h"
+#include "origin/store/leeway.h"
 
 namespace lacuna::origin {
 
@@ -50,6 +51,7 @@ class Core {
 
   BlobStore& store() { return *store_; }
   Leases& leases() { return *leases_; }
+  Leeway& leeway() { return leeway_; }
   Ledger& ledger() { return *ledger_; }
   Peers& peers() { return peers_; }
   Catalog& catalog() { return catalog_; }
@@ -69,6 +71,7 @@ class Core {
   const std::unique_ptr<Leases> leases_;
   const std::unique_ptr<Ledger> ledger_;
   const std::unique_ptr<Fleet> fleet_;
+  Leeway leeway_;
   Peers peers_;
   std::unique_ptr<Bucket> bucket_;
   Catalog catalog_;

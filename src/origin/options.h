@@ -43,7 +43,7 @@ struct Options {
   // Absent: 2% of the disk, up to 1 GB.
   std::optional<uint64_t> disk_reserve_bytes;
 
-  uint64_t repair_bytes_per_s = 100'000'000;
+  std::optional<uint64_t> repair_bytes_per_s;        // Absent: whatever other traffic leaves free.
   Duration repair_after = std::chrono::minutes(1);   // An origin silent for this long is lost.
   std::optional<uint64_t> scrub_bytes_per_s;         // Absent: as fast as the interval needs.
   Duration scrub_interval = std::chrono::hours(24);  // From the start of one pass to the next.

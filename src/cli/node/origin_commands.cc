@@ -84,7 +84,7 @@ void AddUpkeepSettings(CLI::App& command, origin::Options& options) {
           "Most bytes a second to send to all hosts together (default: no limit)")
       ->transform(AsSize());
   Setting(command, "repair-rate", options.repair_bytes_per_s,
-          "Most bytes a second to copy from other origins (default: 100 MB)")
+          "Most bytes a second to copy from other origins (default: as many as hosts leave free)")
       ->transform(AsSize());
   Setting(command, "repair-after", options.repair_after,
           "Replace the copies of an origin that has been silent this long");

@@ -100,6 +100,34 @@ void PrintProblems(const net::ClusterStatus& cluster) {
   }
 }
 
+// Each origin fetches its own share, so the repair ends when the slowest has.
+void PrintRepair(const std::vector<net::OriginStatus>& origins) {
+  constexpr uint64_t kForeseenSecondsMax = 1'000'000'000;  // More would overflow a Duration.
+  net::RepairProgress all;
+  uint64_t fetching = 0;
+  uint64_t left_s = 0;
+  bool can_tell = true;
+  for (const net::OriginStatus& origin : origins) {
+    const auto& [done_bytes, left_bytes, bytes_per_s] = origin.repair;
+    // One that lacks copies and fetches none is in trouble, or of an earlier release.
+    if (origin.missing_copies > 0 && (bytes_per_s == 0 || left_bytes == 0)) can_tell = false;
+    if (origin.repair == net::RepairProgress()) continue;
+    ++fetching;
+    all = {all.done_bytes + done_bytes, all.left_bytes + left_bytes, all.bytes_per_s + bytes_per_s};
+    if (bytes_per_s > 0) left_s = std::max(left_s, 1 + (left_bytes / bytes_per_s));
+  }
+  if (fetching == 0) return;
+  std::cout << std::format("Repair: {} copied by {}, at {}/s. ", FormatSize(all.done_bytes),
+                           Count(fetching, "origin"), FormatSize(all.bytes_per_s));
+  if (can_tell && left_s > 0) {
+    std::cout << std::format(
+        "About {} to go, which takes {}.\n", FormatSize(all.left_bytes),
+        FormatDuration(std::chrono::seconds(std::min(left_s, kForeseenSecondsMax))));
+  } else {
+    std::cout << "Its end can't be told yet.\n";
+  }
+}
+
 void PrintStatus(const net::ClusterStatus& cluster) {
   size_t width = std::string_view("origin").size();
   for (const auto& origin : cluster.origins) width = std::max(width, origin.address.size());
@@ -127,6 +155,7 @@ void PrintStatus(const net::ClusterStatus& cluster) {
   std::cout << std::format("\n{} of {} origins up. Copies wanted of each blob: {}.\n",
                            std::ranges::count(cluster.origins, true, &net::OriginStatus::reachable),
                            cluster.origins.size(), cluster.copies);
+  PrintRepair(cluster.origins);
   PrintCatalog(cluster.catalog);
   if (!cluster.survives.empty()) std::cout << Printable(cluster.survives) << '\n';
   if (cluster.rules < net::kLatestRules) {

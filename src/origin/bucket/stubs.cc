@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "format/file_check.h"
 #include "origin/bucket/use_wire.h"
+#include "origin/replication/metadata_call.h"
 
 namespace lacuna::origin {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 using Depth = Objects::Depth;
 
 constexpr size_t kExaminedAtOnce = 32;
+constexpr size_t kCopiedAtOnce = 8;
 constexpr size_t kExaminedPerStep = 256;
 constexpr Duration kBusyPause = std::chrono::milliseconds(20);
 constexpr Duration kBusyWaitMax = std::chrono::seconds(5);
@@ -180,36 +182,56 @@ Status Stubs::Borrow(const TableFile& file) {
   return Fail(Code::kMissing, Reason::kNotHere, "the bucket lacks file {}", file.id.Hex());
 }
 
-Result<Stubs::Copied> Stubs::CopyFrom(const std::string& address, const TableFile& file) {
-  const auto engaged = Engage(file);
-  const Result<Uses> uses = Ask({address}, {file.table, {file.id}}).front();
-  if (!uses) return Copied::kNo;
-  if (uses->front().whole || !uses->front().stubbed) return Copied::kNoForItIsWhole;
-  const Right right = uses->front().stub ? Right::kOwn : Right::kStranger;
-  const std::optional<Stub>& theirs =
-      right == Right::kOwn ? uses->front().stub : uses->front().stranger;
-  if (!theirs || !engaged) return Copied::kNo;
-
-  const auto call = [&](net::Call what) {
-    const std::string body = net::EncodeBlobs({BlobOf(file)});
-    return peers_.Ask({{address, net::PathOf(what, file.table), body}}, Peers::ForBlobs(1)).front();
-  };
-  // This origin has found fault with the same object. If that stands, the other must know.
+bool Stubs::HasFoundFaultWith(const TableFile& file, const Stub& theirs) {
   const Result<Stub> own = store_.ReadStub(file.table, file.id);
-  if (const auto footer = own && own->object.url == theirs->object.url ? FooterOf(file) : Error()) {
-    if (own->object == theirs->object || !objects_.Examine(*theirs, **footer, Depth::kEveryByte)) {
-      std::ignore = call(net::Call::kSuspect);
-      return Copied::kNo;
+  if (!own || own->object.url != theirs.object.url) return false;
+  const Result<format::FooterPtr> footer = FooterOf(file);
+  return footer &&
+         (own->object == theirs.object || !objects_.Examine(theirs, **footer, Depth::kEveryByte));
+}
+
+std::vector<Result<Stubs::Copied>> Stubs::CopyFrom(const std::string& address,
+                                                   const std::string& table,
+                                                   const std::vector<Digest>& files) {
+  std::vector<Result<Copied>> outcomes(files.size(), Copied::kNo);
+  std::vector<Result<std::shared_ptr<void>>> engaged;
+  engaged.reserve(files.size());
+  for (const Digest& id : files) engaged.push_back(Engage({table, id}));
+  const Result<Uses> uses = Ask({address}, {table, files}).front();
+  if (!uses) return outcomes;
+  const auto stub_at = [&](size_t i) -> const std::optional<Stub>& {
+    return (*uses)[i].stub ? (*uses)[i].stub : (*uses)[i].stranger;
+  };
+  std::vector<BlobId> wanted;
+  std::vector<BlobId> suspects;
+  for (size_t i = 0; i < files.size(); ++i) {
+    const std::optional<Stub>& theirs = stub_at(i);
+    if ((*uses)[i].whole || !(*uses)[i].stubbed) {
+      outcomes[i] = Copied::kNoForItIsWhole;
+    } else if (theirs && engaged[i]) {
+      (HasFoundFaultWith({table, files[i]}, *theirs) ? suspects : wanted)
+          .push_back({BlobKind::kFile, files[i]});
     }
   }
-  const Result<std::string> reply = call(net::Call::kGetMetadata);
-  const auto items = reply ? net::DecodeMetadataItems(*reply) : reply.error();
-  if (!items || items->size() != 1) return Copied::kNo;
-  const Result<std::string> footer = net::Decompress(items->front().compressed);
-  if (!footer || Sha256(*footer) != file.id) return Copied::kNo;
-  LACUNA_TRY(store_.CheckRoom(footer->size()));
-  LACUNA_TRY(Put(file, *theirs, *footer, Examined::kNo, right));
-  return Copied::kYes;
+  const auto call = [&](net::Call what, const std::string& body) {
+    return peers_.Ask({{address, net::PathOf(what, table), body}}, Peers::ForBlobs(files.size()))
+        .front();
+  };
+  if (!suspects.empty()) std::ignore = call(net::Call::kSuspect, net::EncodeBlobs(suspects));
+  const std::map<Digest, std::string> footers =
+      AskForMetadata(wanted, std::bind_front(call, net::Call::kGetMetadata));
+  std::ignore = ParallelFor(files.size(), kCopiedAtOnce, [&](size_t i) {
+    const auto footer = footers.find(files[i]);
+    const std::optional<Stub>& theirs = stub_at(i);
+    if (footer == footers.end() || !theirs) return Status();
+    const Right right = (*uses)[i].stub ? Right::kOwn : Right::kStranger;
+    Status put = store_.CheckRoom(footer->second.size());
+    if (put) put = Put({table, files[i]}, *theirs, footer->second, Examined::kNo, right);
+    outcomes[i] = put ? Result<Copied>(Copied::kYes) : put.error();
+    engaged[i] = Error{};  // Whoever examines the stub need not wait for the others.
+    return Status();
+  });
+  return outcomes;
 }
 
 Result<bool> Stubs::HasBytes(const TableFile& file) {

@@ -33,9 +33,11 @@ class Stubs {
   // For a file of which this origin has no good copy, from a sound object that some tier has left
   // in the bucket.
   Status Borrow(const TableFile& file);
-  // An error is this origin's own. It does not wait for the bucket, and leaves the stub in doubt.
+  // Gives the outcome for each file, in two calls for all. An error is this origin's own. It does
+  // not wait for the bucket, and leaves the stubs in doubt.
   enum class Copied : uint8_t { kYes, kNo, kNoForItIsWhole };
-  Result<Copied> CopyFrom(const std::string& address, const TableFile& file);
+  std::vector<Result<Copied>> CopyFrom(const std::string& address, const std::string& table,
+                                       const std::vector<Digest>& files);
 
   // Succeeds if the stub may stand for its file. The store is told what is found, and a stranger
   // (object_log.h) becomes a loan.
@@ -85,6 +87,8 @@ class Stubs {
              Examined examined = Examined::kYes, Right right = Right::kOwn);
   // Of the stub that the file has now. A later one has another.
   std::shared_ptr<std::atomic<Examined>> ExaminedFlag(const TableFile& file);
+  // Whether this origin has found fault with the same object, and that stands.
+  bool HasFoundFaultWith(const TableFile& file, const Stub& theirs);
   Result<Stub> Write(const TableFile& file, const File& whole, const format::Footer& footer);
   // Fails with kConflict if another origin may be writing the file's object.
   Result<std::optional<Stub>> FindWritten(const TableFile& file, const format::Footer& footer,

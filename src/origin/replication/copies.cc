@@ -354,14 +354,15 @@ Result<net::CensusReply> Copies::Census(const std::string& table, const std::vec
   return reply;
 }
 
-bool Copies::IsCrowded() const {
+uint64_t Copies::BytesUntilCrowded() const {
   const Result<uint64_t> free_bytes = store_.FreeBytes();
-  if (!free_bytes) return false;
+  if (!free_bytes) return UINT64_MAX;
   const uint64_t stored_bytes = store_.usage().bytes;
   const uint64_t capacity_bytes = peers_.labels().capacity_bytes;
   const uint64_t room =
       std::min(stored_bytes + *free_bytes, capacity_bytes > 0 ? capacity_bytes : UINT64_MAX);
-  return stored_bytes > room - (room / 100 * kRoomKeptPercent);
+  const uint64_t crowded_bytes = room - (room / 100 * kRoomKeptPercent) + 1;
+  return crowded_bytes - std::min(crowded_bytes, stored_bytes);
 }
 
 Status Copies::Fetch(const HoldRequest& request, const std::vector<BlobId>& absent) {

@@ -63,7 +63,8 @@ class Copies {
 
   // Whether no more than that room is left. It goes by BlobStore::usage(), so just after a start it
   // may see room that is not there.
-  bool IsCrowded() const;
+  bool IsCrowded() const { return BytesUntilCrowded() == 0; }
+  uint64_t BytesUntilCrowded() const;
 
   // This origin's part in those.
   Result<HoldReply> Hold(const HoldRequest& request);

@@ -39,7 +39,10 @@ void TakePages(const std::vector<BlobId>& asked, const Result<std::string>& answ
 
 std::vector<std::string> Fetcher::Sources(const BlobId& blob) const {
   const auto placement = peers_.placement();
-  std::vector<size_t> ranking = placement->Rank(blob.digest);
+  // An origin that has just joined finds a blob with those that would own it without it.
+  std::vector<size_t> ranking = placement->Rank(blob.digest, [&](size_t member) {
+    return placement->members()[member].address != peers_.self();
+  });
   std::ranges::stable_partition(
       std::span(ranking).first(placement->copies(blob.kind)), [&](size_t member) {
         return placement->members()[member].labels.site == peers_.labels().site;
@@ -131,7 +134,8 @@ Result<size_t> Fetcher::PullPages(const std::string& table, std::span<const Dige
 Result<bool> Fetcher::PullFile(const std::string& address, const std::string& table,
                                const Digest& id, Throttle* throttle, Damaged& damaged) {
   if (stubs_ != nullptr) {
-    LACUNA_ASSIGN(const Stubs::Copied copied, stubs_->CopyFrom(address, {table, id}));
+    LACUNA_ASSIGN(const Stubs::Copied copied,
+                  Result<Stubs::Copied>(stubs_->CopyFrom(address, table, {id}).front()));
     if (copied != Stubs::Copied::kNoForItIsWhole) return copied == Stubs::Copied::kYes;
   }
   std::unique_ptr<BlobStore::Upload> upload;

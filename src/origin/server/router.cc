@@ -26,6 +26,7 @@
 #include "origin/server/operations.h"
 #include "origin/server/own_tier.h"
 #include "origin/server/release_check.h"
+#include "origin/server/repair_reads.h"
 #include "origin/server/replies.h"
 #include "origin/server/roots_call.h"
 #include "origin/server/word.h"
@@ -130,6 +131,7 @@ Router::Router(Core& core, RepairService& repair, Scrubber& scrubber, const Opti
       reads_(options.transfers_max, options.queue_max),
       spare_reads_(SpareTurns(options.transfers_max), options.queue_max),
       tier_reads_(kTurns, kQueueMax),
+      repair_reads_(2 * kTurns, kQueueMax),
       uploads_(kTurns, kQueueMax),
       copies_in_(2 * kTurns, kQueueMax),
       copies_out_(2 * kTurns, kQueueMax),
@@ -149,8 +151,8 @@ TurnQueue::Load Router::read_load() const {
 size_t Router::blocking_threads_needed() const {
   size_t threads = reads_.overtime_max();
   for (const TurnQueue* turns :
-       {&reads_, &spare_reads_, &tier_reads_, &uploads_, &copies_in_, &copies_out_, &commits_,
-        &holds_, &witnessing_, &settling_, &reports_, &searches_}) {
+       {&reads_, &spare_reads_, &tier_reads_, &repair_reads_, &uploads_, &copies_in_, &copies_out_,
+        &commits_, &holds_, &witnessing_, &settling_, &reports_, &searches_}) {
     threads += turns->turns();
   }
   return threads;
@@ -359,6 +361,7 @@ Task<Status> Router::Dispatch(net::AsyncExchange& exchange) {
 }
 
 TurnQueue& Router::ReadTurnsFor(const net::AsyncExchange& exchange) {
+  if (IsForRepair(exchange)) return repair_reads_;
   if (exchange.peer()->role == net::Role::kOrigin) return tier_reads_;
   return exchange.request().headers.Find(net::kSpareHeader) ? spare_reads_ : reads_;
 }

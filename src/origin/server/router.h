@@ -93,6 +93,7 @@ class Router {
   TurnQueue reads_;
   TurnQueue spare_reads_;
   TurnQueue tier_reads_;
+  TurnQueue repair_reads_;  // They give way to hosts, so no commit may wait behind them.
   TurnQueue uploads_;
   // A link of a chain waits for the one before it, so it must not keep that one from its turn.
   TurnQueue copies_in_;

@@ -12,6 +12,7 @@
 #include "format/token.h"
 #include "format/tree/page.h"
 #include "mirror/disk_check.h"
+#include "origin/store/assembly.h"
 
 namespace lacuna::origin {
 namespace {
@@ -23,6 +24,7 @@ constexpr size_t kOpenFilesMax = 256;
 constexpr size_t kDescriptorsPerOpenFile = 4;  // The rest are for connections and work in hand.
 constexpr uint64_t kInodesReserved = 16;       // For the databases and their logs.
 constexpr size_t kPageSyncsAtOnce = 8;
+constexpr size_t kFileSyncsAtOnce = 4;
 constexpr size_t kCheckThreadsMax = 8;
 constexpr uint64_t kCheckBytesPerThread = uint64_t{16} << 20;
 constexpr uint64_t kDefaultReserveBytesMax = 1'000'000'000;
@@ -83,9 +85,13 @@ Status BlobStore::Upload::Append(std::string_view bytes) {
   }
   LACUNA_TRY(file_->Write(written_, bytes));
   file_->StartWriteBack(written_, bytes.size());
-  written_ += bytes.size();
-  store_.promised_bytes_ -= bytes.size();
+  NoteWritten(bytes.size());
   return {};
+}
+
+void BlobStore::Upload::NoteWritten(uint64_t bytes) {
+  written_ += bytes;
+  store_.promised_bytes_ -= bytes;
 }
 
 BlobStore::Collector::Collector(BlobStore& store) : store_(store) {
@@ -102,6 +108,8 @@ BlobStore::Collector::~Collector() {
 
 // The removal is not synced: a crash may bring back a good copy, and the next sweep finds it.
 Result<bool> BlobStore::Collector::Remove(const std::string& table, const BlobId& blob) {
+  // Only the name goes under the lock. The blocks are freed when this closes, which can take long.
+  const auto kept_open = store_.file_system_.Open(store_.PathOf(table, blob), OpenMode::kRead);
   const MutexLock lock(store_.names_mutex_);
   LACUNA_CHECK(store_.touched_.has_value());
   if (store_.touched_->contains({table, blob})) return false;
@@ -283,6 +291,8 @@ Status BlobStore::Name(Upload& upload, const Key& key, Form form) {
   LACUNA_CHECK(upload.file_ != nullptr && upload.written_ == upload.size_);
   // A crash or a failure here leaves a file in uploads/, which nothing reads.
   LACUNA_TRY(upload.file_->Sync());
+  // As in Collector::Remove(), for a copy that this one replaces.
+  const auto kept_open = file_system_.Open(PathOf(key.first, key.second, form), OpenMode::kRead);
   // From here a crash leaves the whole blob or none of it.
   {
     const MutexLock lock(names_mutex_);
@@ -332,8 +342,32 @@ Status BlobStore::Install(Upload& upload, const std::string& table, const Digest
   LACUNA_TRY(MakeTableFolder(table));
   LACUNA_TRY(Name(upload, {table, blob}));
   LACUNA_TRY(SyncNames(table, {&blob, 1}));
-  if (StoredParts::Suits(**footer)) parts_.Keep(table, format::FooterParts(**footer));
-  return has_stubs_ ? DropStub(table, id).status() : Status();
+  return AfterInstall(table, **footer);
+}
+
+Status BlobStore::AfterInstall(const std::string& table, const format::Footer& footer) {
+  if (StoredParts::Suits(footer)) parts_.Keep(table, format::FooterParts(footer));
+  return has_stubs_ ? DropStub(table, footer.id()).status() : Status();
+}
+
+std::vector<Status> BlobStore::Install(const std::string& table, std::span<Assembly* const> files) {
+  std::vector<Status> outcomes(files.size(), MakeTableFolder(table));
+  const auto blob_at = [&](size_t i) { return BlobId{BlobKind::kFile, files[i]->footer().id()}; };
+  std::ignore = ParallelFor(files.size(), kFileSyncsAtOnce, [&](size_t i) {
+    if (!outcomes[i]) return Status();
+    const Result<Upload*> upload = files[i]->CheckRest();
+    outcomes[i] = upload ? Name(**upload, {table, blob_at(i)}) : upload.status();
+    return Status();
+  });
+  std::vector<BlobId> named;
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (outcomes[i]) named.push_back(blob_at(i));
+  }
+  const Status synced = named.empty() ? Status() : SyncNames(table, named);
+  for (size_t i = 0; i < files.size(); ++i) {
+    if (outcomes[i]) outcomes[i] = synced ? AfterInstall(table, files[i]->footer()) : synced;
+  }
+  return outcomes;
 }
 
 Status BlobStore::PutPages(const std::string& table, std::span<const std::string> pages) {

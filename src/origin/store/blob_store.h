@@ -21,7 +21,13 @@
 #include "origin/store/stored_roots.h"
 #include "origin/store/stub.h"
 
+namespace lacuna::format {
+class Footer;
+}  // namespace lacuna::format
+
 namespace lacuna::origin {
+
+class Assembly;
 
 // Thread-safe. A blob gets its name only once its bytes are checked and durable, so the folder is
 // the only index. Callers have checked the table names that they pass. A blob that is not here is
@@ -65,7 +71,10 @@ class BlobStore {
     uint64_t written_bytes() const { return written_; }
 
    private:
+    friend class Assembly;
     friend class BlobStore;
+
+    void NoteWritten(uint64_t bytes);
 
     BlobStore& store_;
     const Path path_;
@@ -83,7 +92,7 @@ class BlobStore {
     Collector& operator=(const Collector&) = delete;
     ~Collector();
 
-    // Returns false if the blob was spared.
+    // Returns false if the blob was spared. No put or hold waits while its blocks are freed.
     Result<bool> Remove(const std::string& table, const BlobId& blob);
 
    private:
@@ -101,6 +110,9 @@ class BlobStore {
   // Checks every byte against `id` (kCorrupt), and returns once the file is durable. It takes the
   // place of any stub, whose object may be what the upload is to mend.
   Status Install(Upload& upload, const std::string& table, const Digest& id);
+  // The same for files whose pieces have all been finished, with one sync of the folder for all.
+  // Returns the outcome of each.
+  std::vector<Status> Install(const std::string& table, std::span<Assembly* const> files);
   // Stores roots and pages under their own digests, and returns once they are durable.
   Status PutPages(const std::string& table, std::span<const std::string> pages);
 
@@ -192,6 +204,8 @@ class BlobStore {
   Status MakeTableFolder(const std::string& table);
   Status Name(Upload& upload, const Key& key, Form form = Form::kWhole);
   Status SyncNames(const std::string& table, std::span<const BlobId> blobs);
+  // For a whole file whose name is durable.
+  Status AfterInstall(const std::string& table, const format::Footer& footer);
   Status NoteFolders();
   Status SyncOldNames(const std::string& table);
   void TouchLocked(const Key& key) LACUNA_REQUIRES(names_mutex_);

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/parallel.h"
 #include "origin/bucket/bucket.h"
 
 namespace lacuna::origin {
 namespace {
 
 constexpr size_t kDropsAtOnce = 256;
+constexpr size_t kObjectChecksAtOnce = 16;
 
 }  // namespace
 
@@ -57,10 +59,9 @@ class Chores::Reviewer {
       blobs.push_back(each.blob);
       is_here.push_back(each.sound);
     }
-    const auto holdings = chores_.holders_.Find(inventory_.table(), blobs, is_here, *placement_);
-    for (size_t i = 0; i < blobs.size(); ++i) {
-      chores_.Note(inventory_.table(), blobs[i], Decide(in_question_[i], holdings[i]));
-    }
+    const auto holdings =
+        chores_.holders_.Find(inventory_.table(), blobs, is_here, *placement_, ailments_);
+    for (size_t i = 0; i < blobs.size(); ++i) Decide(in_question_[i], holdings[i]);
     in_question_.clear();
   }
 
@@ -95,7 +96,24 @@ class Chores::Reviewer {
     finding.exposed = !AreSpread(holders);
   }
 
-  Finding Decide(const Case& each, const std::vector<Holding>& holdings) const {
+  // If no origin is known to have a sound copy, one that could not tell may. And the keepers may
+  // have copies that are damaged in different pieces.
+  std::vector<std::string> SourcesOf(const BlobId& blob,
+                                     const std::vector<Holding>& holdings) const {
+    const bool has_holder = std::ranges::count(holdings, Holding::kHolds) > 0;
+    const auto keepers =
+        has_holder ? std::vector<size_t>() : KeepersOf(*placement_, blob, ailments_);
+    std::vector<std::string> sources;
+    for (size_t member = 0; member < holdings.size(); ++member) {
+      const bool may_have =
+          holdings[member] == (has_holder ? Holding::kHolds : Holding::kUnknown) ||
+          std::ranges::count(keepers, member) > 0;
+      if (may_have && !IsSelf(member)) sources.push_back(placement_->members()[member].address);
+    }
+    return sources;
+  }
+
+  void Decide(const Case& each, const std::vector<Holding>& holdings) const {
     std::vector<size_t> holders;
     for (size_t member = 0; member < holdings.size(); ++member) {
       if (IsSelf(member) ? each.sound : holdings[member] == Holding::kHolds)
@@ -110,16 +128,17 @@ class Chores::Reviewer {
     const Duty duty = DutyOf(self_, *placement_, each.blob, ailments_, holdings);
     const size_t copies = std::min(holders.size(), placement_->copies());
     const bool spread = AreSpread(holders);
-    const bool is_short = copies < placement_->copies() || !spread;
-    const bool is_due = duty == Duty::kOwner ||
-                        (duty == Duty::kStandIn && (is_short || !chores_.conditions_.crowded)) ||
-                        (duty == Duty::kHelper && is_short && copies > 0);
-    if (is_due && !each.sound) {
-      finding.missing = {copies == 0, copies, spread, duty, inventory_.table(), each.blob};
-    } else if (duty != Duty::kOwner && duty != Duty::kStandIn) {
+    finding.missing =
+        !each.sound && IsDue(duty, *placement_, copies, spread, chores_.conditions_.crowded);
+    finding.owed = finding.missing && duty == Duty::kOwner;
+    if (!finding.missing && duty != Duty::kOwner && duty != Duty::kStandIn) {
       NoteIfSurplus(each, finding);
+      finding.awaited = finding.surplus && IsHelper(duty) && holders.size() <= placement_->copies();
     }
-    return finding;
+    chores_.Note(inventory_.table(), each.blob, finding);
+    if (!finding.missing) return;
+    chores_.changes_[{inventory_.table(), each.blob}] =
+        RepairSchedule::Want{{copies == 0, copies, spread, duty}, SourcesOf(each.blob, holdings)};
   }
 
   Chores& chores_;
@@ -179,13 +198,10 @@ void Chores::Note(const std::string& table, const BlobId& blob, const Finding& f
 }
 
 void Chores::Enter(const Copy& copy, const Finding& finding) {
-  if (finding.missing) {
-    queue_.insert(*finding.missing);
-    ++totals_.missing;
-    totals_.owed += finding.missing->duty == Duty::kOwner ? 1 : 0;
-  }
+  totals_.missing += finding.missing ? 1 : 0;
+  totals_.owed += finding.owed ? 1 : 0;
   if (finding.surplus) {
-    new_surplus_.insert(copy);
+    (finding.awaited ? tried_surplus_ : new_surplus_).insert(copy);
     ++totals_.surplus;
   }
   totals_.staged_surplus += finding.staged_surplus ? 1 : 0;
@@ -194,12 +210,9 @@ void Chores::Enter(const Copy& copy, const Finding& finding) {
 }
 
 void Chores::Withdraw(const Copy& copy, const Finding& finding) {
-  if (finding.missing) {
-    const size_t places = queue_.erase(*finding.missing) + put_off_.erase(copy);
-    LACUNA_CHECK(places == 1);
-    --totals_.missing;
-    totals_.owed -= finding.missing->duty == Duty::kOwner ? 1 : 0;
-  }
+  if (finding.missing) changes_[copy].reset();
+  totals_.missing -= finding.missing ? 1 : 0;
+  totals_.owed -= finding.owed ? 1 : 0;
   if (finding.surplus) totals_.surplus -= new_surplus_.erase(copy) + tried_surplus_.erase(copy);
   totals_.staged_surplus -= finding.staged_surplus ? 1 : 0;
   if (finding.too_few_copies && --totals_.short_blobs[*finding.too_few_copies] == 0) {
@@ -208,27 +221,13 @@ void Chores::Withdraw(const Copy& copy, const Finding& finding) {
   totals_.exposed_blobs -= finding.exposed ? 1 : 0;
 }
 
-std::vector<BlobId> Chores::NextAlike(size_t most) const {
-  std::vector<BlobId> blobs;
-  Missing alike = *queue_.begin();
-  for (const Missing& next : queue_) {
-    alike.blob.digest = next.blob.digest;
-    if (blobs.size() == most || next != alike) break;
-    blobs.push_back(next.blob);
-  }
-  return blobs;
-}
-
-void Chores::PutOff(const std::string& table, const BlobId& blob) {
-  const std::optional<Missing>& missing = findings_.at(table).at(blob).missing;
-  LACUNA_CHECK(missing.has_value());
-  queue_.erase(*missing);
-  put_off_.emplace(table, blob);
-}
-
-std::map<std::string, std::vector<BlobId>> Chores::put_off() const {
+std::map<std::string, std::vector<BlobId>> Chores::Missing() const {
   std::map<std::string, std::vector<BlobId>> blobs;
-  for (const auto& [table, blob] : put_off_) blobs[table].push_back(blob);
+  for (const auto& [table, findings] : findings_) {
+    for (const auto& [blob, finding] : findings) {
+      if (finding.missing) blobs[table].push_back(blob);
+    }
+  }
   return blobs;
 }
 
@@ -241,15 +240,25 @@ Result<int64_t> Chores::TryToDrop(const std::set<Copy>& copies,
   for (; first != copies.end() && first->first == table && blobs.size() < kDropsAtOnce; ++first) {
     blobs.push_back(first->second);
   }
-  last_tried_ = {table, blobs.back()};
+  if (&copies == &tried_surplus_) {
+    last_tried_ = {table, blobs.back()};
+    drop_tries_left_ -= std::min(drop_tries_left_, blobs.size());
+  }
   for (const BlobId& blob : blobs) tried_surplus_.insert(new_surplus_.extract({table, blob}));
   BlobStore::Collector collector(core_.store());
+  const std::vector<BlobId> held = core_.copies().HeldAbove(table, blobs);
+  std::vector<uint8_t> can_go(held.size(), 1);
+  if (Bucket* const bucket = core_.bucket()) {
+    std::ignore = ParallelFor(held.size(), kObjectChecksAtOnce, [&](size_t i) {
+      const bool is_file = held[i].kind == BlobKind::kFile;
+      if (is_file && !bucket->stubs().OthersCanGive({table, held[i].digest})) can_go[i] = 0;
+      return Status();
+    });
+  }
   int64_t dropped = 0;
-  for (const BlobId& blob : core_.copies().HeldAbove(table, blobs)) {
-    if (core_.bucket() != nullptr && blob.kind == BlobKind::kFile &&
-        !core_.bucket()->stubs().OthersCanGive({table, blob.digest})) {
-      continue;
-    }
+  for (size_t i = 0; i < held.size(); ++i) {
+    const BlobId& blob = held[i];
+    if (can_go[i] == 0) continue;
     LACUNA_ASSIGN(const bool removed, collector.Remove(table, blob));
     if (!removed) continue;
     Note(table, blob, {});
@@ -258,19 +267,23 @@ Result<int64_t> Chores::TryToDrop(const std::set<Copy>& copies,
   return dropped - (std::ssize(blobs) - dropped);
 }
 
-Status Chores::DropSurplus(bool again) {
-  // Once round at most, from where the last call stopped.
-  const Copy end = last_tried_;
-  bool wrapped = false;
-  for (int64_t credit = kDropsAtOnce; again && credit > 0;) {
-    auto next = tried_surplus_.upper_bound(last_tried_);
-    if (next == tried_surplus_.end() && !std::exchange(wrapped, true))
-      next = tried_surplus_.begin();
-    if (next == tried_surplus_.end() || (wrapped && *next > end)) break;
-    LACUNA_ASSIGN(const int64_t balance, TryToDrop(tried_surplus_, next));
-    credit += balance;
+Status Chores::DropSurplus(bool again, Deadline deadline) {
+  if (again && drop_credit_ <= 0) {  // Once round at most, from where the last call stopped.
+    drop_credit_ = kDropsAtOnce;
+    drop_tries_left_ = tried_surplus_.size();
   }
-  while (!new_surplus_.empty()) LACUNA_TRY(TryToDrop(new_surplus_, new_surplus_.begin()));
+  do {
+    if (drop_tries_left_ == 0 || tried_surplus_.empty()) drop_credit_ = 0;
+    if (!new_surplus_.empty()) {
+      LACUNA_TRY(TryToDrop(new_surplus_, new_surplus_.begin()));
+    } else if (drop_credit_ > 0) {
+      auto next = tried_surplus_.upper_bound(last_tried_);
+      if (next == tried_surplus_.end()) next = tried_surplus_.begin();
+      const Result<int64_t> balance = TryToDrop(tried_surplus_, next);
+      drop_credit_ = balance ? drop_credit_ + *balance : 0;
+      LACUNA_TRY(balance);
+    }
+  } while (has_drops_due() && Clock::now() < deadline);
   return {};
 }
 

@@ -7,9 +7,11 @@
 #include <set>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "origin/core.h"
+#include "origin/repair/copier.h"
 #include "origin/replication/duty.h"
 #include "origin/upkeep/holders.h"
 #include "origin/upkeep/inventory.h"
@@ -21,18 +23,6 @@ namespace lacuna::origin {
 // blob or may have to cover for another. Not thread-safe.
 class Chores {
  public:
-  // Sorted, the most urgent comes first. Pages precede files: each stands for many.
-  struct Missing {
-    bool hopeless = false;  // No origin that answers has a sound copy. Trying can take long.
-    size_t copies = 0;      // That the tier has, counted no further than a file needs.
-    bool spread = false;    // They are not all in one failure domain.
-    Duty duty = Duty::kOwner;
-    std::string table;
-    BlobId blob;
-
-    auto operator<=>(const Missing&) const = default;
-  };
-
   struct Totals {
     uint64_t missing = 0;
     uint64_t owed = 0;  // Those of the missing of which this origin is an owner.
@@ -59,17 +49,15 @@ class Chores {
   Status ReviewAll(const Inventory& inventory, const BlobSet& offered);
   void Forget(const std::string& table);
 
-  // The most urgent that has not been put off since its review, or null.
-  const Missing* Next() const { return queue_.empty() ? nullptr : &*queue_.begin(); }
-  // Next() and those that follow it, as long as they differ in no more than their digests.
-  std::vector<BlobId> NextAlike(size_t most) const;
-  // Takes a missing blob out of the queue until its next review.
-  void PutOff(const std::string& table, const BlobId& blob);
-  std::map<std::string, std::vector<BlobId>> put_off() const;  // By table.
+  // The blobs that reviews since the last call have found missing, and those that no longer are.
+  Copier::Changes TakeChanges() { return std::exchange(changes_, {}); }
+  std::map<std::string, std::vector<BlobId>> Missing() const;  // By table.
 
-  // Drops the surplus copies that their owners have. That is tried once for each after its review,
-  // and then `again` for as long as most of them turn out to be replaced.
-  Status DropSurplus(bool again);
+  // Drops the surplus copies that their owners have, and begins no further step after `deadline`.
+  // That is tried once for each after its review, and then `again` for as long as most of them turn
+  // out to be replaced.
+  Status DropSurplus(bool again, Deadline deadline);
+  bool has_drops_due() const { return !new_surplus_.empty() || drop_credit_ > 0; }
 
   const Totals& totals() const { return totals_; }
 
@@ -78,8 +66,10 @@ class Chores {
 
   // What is amiss with one blob.
   struct Finding {
-    std::optional<Missing> missing;
+    bool missing = false;
+    bool owed = false;
     bool surplus = false;
+    bool awaited = false;  // It is surplus, but too few others have it yet.
     bool staged_surplus = false;
     std::optional<size_t> too_few_copies;
     bool exposed = false;
@@ -99,11 +89,13 @@ class Chores {
   Conditions conditions_;
   HolderSearch holders_{core_.peers()};
   std::map<std::string, std::unordered_map<BlobId, Finding, BlobHash>> findings_;  // By table.
-  std::set<Missing> queue_;
-  std::set<Copy> put_off_;
+  Copier::Changes changes_;
   std::set<Copy> new_surplus_;
   std::set<Copy> tried_surplus_;
   Copy last_tried_;
+  // Trying again goes on while this is positive, and for at most so many copies.
+  int64_t drop_credit_ = 0;
+  size_t drop_tries_left_ = 0;
   Totals totals_;
 };
 

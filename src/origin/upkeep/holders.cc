@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "origin/catalog/messages.h"
+#include "origin/replication/duty.h"
 
 namespace lacuna::origin {
 namespace {
@@ -34,14 +36,25 @@ class HolderSearch::Round {
     was_asked_.assign(blobs.size(), std::vector<bool>(presumed.size()));
   }
 
-  // One more than the owners, since that is where a copy is when an owner is new or was away.
-  void AskLikely() {
+  // One more than the owners, since that is where a copy is when an owner is new or was away. In a
+  // tier with domains, those that would own it without this origin may be others again.
+  void AskLikely(const Ailments& ailments) {
     Questions questions;
     const auto is_up = [&](size_t member) -> bool { return is_up_[member]; };
+    const auto is_other = [&](size_t member) {
+      return is_up_[member] && placement_.members()[member].address != search_.peers_.self();
+    };
     for (size_t blob = 0; blob < blobs_.size(); ++blob) {
-      const std::vector<size_t> ranking = placement_.Rank(blobs_[blob].digest, is_up);
-      for (const size_t member :
-           ranking | std::views::take(placement_.copies(blobs_[blob].kind) + 1)) {
+      const size_t owners = placement_.copies(blobs_[blob].kind);
+      std::set<size_t> likely;
+      const auto add = [&](const std::vector<size_t>& members, size_t most) {
+        for (const size_t member : members | std::views::take(most)) likely.insert(member);
+      };
+      add(placement_.Rank(blobs_[blob].digest, is_up), owners + 1);
+      if (placement_.domains().count() > 0)
+        add(placement_.Rank(blobs_[blob].digest, is_other), owners);
+      add(NearHelpersOf(placement_, blobs_[blob], ailments), owners);
+      for (const size_t member : likely) {
         if (IsOpen(blob, member)) questions[member].push_back(blob);
       }
     }
@@ -120,9 +133,10 @@ class HolderSearch::Round {
 std::vector<std::vector<Holding>> HolderSearch::Find(const std::string& table,
                                                      std::span<const BlobId> blobs,
                                                      const std::vector<bool>& is_here,
-                                                     const net::Placement& placement) {
+                                                     const net::Placement& placement,
+                                                     const Ailments& ailments) {
   Round round(*this, table, blobs, is_here, placement);
-  round.AskLikely();
+  round.AskLikely(ailments);
   while (round.AskUnlikely()) {
   }
   return round.TakeHoldings();

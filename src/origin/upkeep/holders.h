@@ -23,7 +23,7 @@ class HolderSearch {
   // `is_here` says, for each blob, whether this origin has it.
   std::vector<std::vector<Holding>> Find(const std::string& table, std::span<const BlobId> blobs,
                                          const std::vector<bool>& is_here,
-                                         const net::Placement& placement);
+                                         const net::Placement& placement, const Ailments& ailments);
   // Gives every origin the benefit of the doubt again.
   void Reset() { misses_.clear(); }
 

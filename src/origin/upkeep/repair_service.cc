@@ -24,10 +24,9 @@ constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryIntervalMax = std::chrono::minutes(1);
 constexpr Duration kRetryRestPerBlob = std::chrono::milliseconds(2);
 constexpr int kRetryRestPerWork = 2;
-// Fetching stops after this long for a new round, so that it can't hold up a sweep.
-constexpr Duration kFetchSlice = std::chrono::seconds(10);
-constexpr Duration kProgressInterval = std::chrono::seconds(1);
-constexpr size_t kHelpsAtOnce = 32;
+// Dropping stops after this long for a new round, so that it can't hold up the news of a loss.
+constexpr Duration kDropSlice = std::chrono::seconds(1);
+constexpr Duration kCopyWait = std::chrono::milliseconds(100);
 // Reviews of all duties are spaced this far apart for each blob, in case an origin comes and goes.
 constexpr Duration kRestPerBlob = std::chrono::microseconds(30);
 // The recount is a safety net, and is spaced so as to take about a thousandth of a core.
@@ -75,7 +74,7 @@ RepairService::RepairService(Core& core, Scrubber& scrubber, const Options& opti
       repair_after_(options.repair_after),
       recount_interval_max_(std::min(options.staging_grace, options.scrub_interval)),
       stop_(std::move(stop)),
-      throttle_(options.repair_bytes_per_s, stop_),
+      copier_(core, options, stop_),
       pulse_(PosixFileSystem(), options.data) {
   CheckDisk();
   NoteLastCommits(core_);
@@ -97,7 +96,10 @@ void RepairService::Visit(const std::string& table, Depth depth) {
   look_began_ = Clock::now();
   survey_.Visit(table, depth);
   look_began_ = Deadline::max();
+  TellCopier();
 }
+
+void RepairService::TellCopier() { copier_.Update(chores_.TakeChanges()); }
 
 Result<std::set<std::string>> RepairService::AllTables() {
   look_began_ = Clock::now();
@@ -129,7 +131,10 @@ Result<std::vector<bool>> RepairService::AreWanted(const std::string& table,
 }
 
 void RepairService::Tick() {
+  copier_.Tend();
+  if (copier_.AwaitIdle(kCopyWait)) Chore::FoundWork();
   const MutexLock lock(working_);
+  ReviewNewCopies();
   lapsed_.merge(core_.leases().TakeLapsed());
   const Duration recount_interval =
       std::max(kRecountIntervalMin,
@@ -156,7 +161,7 @@ bool RepairService::IsDue(const Moment& now) {
   const bool is_busy = std::exchange(changes_at_tick_, now.ledger_changes) != now.ledger_changes;
   if (!is_busy) busy_since_ = time;
   if (!seen_ || now.circumstances != seen_->circumstances) return time >= resting_until_;
-  if (chores_.Next() != nullptr && !cannot_store_) return true;
+  if (chores_.has_drops_due() && failure_.empty()) return true;
   if (is_busy && time < last_round_ + std::min(kBusyIntervalMax, (time - busy_since_) / 4))
     return false;
   return now != seen_ || !lapsed_.empty() || !survey_.PastGrace().empty() ||
@@ -202,20 +207,22 @@ void RepairService::Round() {
   if (has_new_damage) {
     for (const auto& [table, blobs] : core_.store().Damaged()) survey_.Review(table, blobs);
   }
+  TellCopier();
+  if (retries || has_new_duties) copier_.Resume();
   const Duration rest = (kRetryRestPerBlob * static_cast<int64_t>(retried_blobs)) +
                         (retries ? kRetryRestPerWork * (Clock::now() - last_round_) : Duration());
   Recount();
   std::ignore = core_.leases().Flush();  // If this fails, the next start drops those stages.
   PublishSurvey(now);
 
-  note(chores_.DropSurplus(retries));
-  if (!cannot_store_) cannot_store_ = !note(FetchMissing());
+  note(chores_.DropSurplus(retries, After(kDropSlice)));
   ScheduleRetries(retries || has_new_duties ? std::optional(rest) : std::nullopt);
   PublishOutcome();
 }
 
 Status RepairService::PlanForNewDuties(const Circumstances& circumstances, Visits& visits) {
-  ForgetFailures();
+  failure_.clear();
+  copier_.ForgetFailures();
   resting_until_ = After(kRestPerBlob * survey_.needed_blobs());
   chores_.SetConditions({circumstances.ailments, circumstances.crowded, circumstances.adrift});
   LACUNA_ASSIGN(const std::set<std::string> tables, AllTables());
@@ -224,12 +231,13 @@ Status RepairService::PlanForNewDuties(const Circumstances& circumstances, Visit
 }
 
 size_t RepairService::PlanRetries(const Ailments& ailments, Visits& visits) {
-  ForgetFailures();
+  failure_.clear();
   for (const std::string& table : survey_.Unfinished()) visits.try_emplace(table);
   std::set<std::string> origins = core_.peers().Offering();
   origins.insert(unheard_.begin(), unheard_.end());
   size_t count = AskForStages(origins, ailments, visits);
-  for (const auto& [table, blobs] : chores_.put_off()) {
+  // Besides those that failed: another origin may have made a copy of one that is waiting its turn.
+  for (const auto& [table, blobs] : chores_.Missing()) {
     survey_.Review(table, blobs);
     count += blobs.size();
   }
@@ -259,12 +267,6 @@ void RepairService::ScheduleRetries(std::optional<Duration> rest) {
   retry_due_ = std::max(retries_rest_until_, std::min(retry_due_, due));
 }
 
-void RepairService::ForgetFailures() {
-  unsupplied_ = 0;
-  cannot_store_ = false;
-  failure_.clear();
-}
-
 void RepairService::Recount() {
   const Deadline began = Clock::now();
   if (began < resting_until_) return;
@@ -273,59 +275,13 @@ void RepairService::Recount() {
   }
 }
 
-Status RepairService::FetchMissing() {
-  const Deadline deadline = After(kFetchSlice);
-  // Another loss changes what is most urgent.
-  while (chores_.Next() != nullptr && Clock::now() < deadline && !stop_.stop_requested() && seen_ &&
-         std::ranges::includes(seen_->circumstances.down, core_.peers().DownFor({}))) {
-    if (const Chores::Missing next = *chores_.Next(); next.duty == Duty::kHelper) {
-      survey_.Review(next.table, chores_.NextAlike(kHelpsAtOnce));  // The owner may have caught up.
-      if (chores_.Next() == nullptr || *chores_.Next() != next) continue;
-    }
-    LACUNA_TRY(FetchSome());
-    const MutexLock lock(mutex_);
-    NoteTotalsLocked();
-  }
-  return {};
-}
-
-Status RepairService::FetchSome() {
-  const Chores::Missing next = *chores_.Next();
-  const bool is_file = next.blob.kind == BlobKind::kFile;
-  const std::vector<BlobId> blobs =
-      chores_.NextAlike(next.duty == Duty::kHelper ? kHelpsAtOnce : kPagesAtOnce);
-  const auto is_here = [&](const BlobId& blob) {
-    const std::optional<BlobStore::Stored> copy = core_.store().Find(next.table, blob);
-    return copy && !copy->damaged;
-  };
-  const Deadline deadline = After(kProgressInterval);
-  std::vector<BlobId> fetched;
-  Status stored;
-  for (const std::span<const BlobId> batch : Batches(blobs, is_file ? 1 : blobs.size())) {
-    if (is_file && next.duty != Duty::kOwner && next.copies > 1 && core_.copies().IsCrowded()) {
-      failure_ = std::format(
-          "it keeps its last {}% of room for publishes, and so can't replace others' copies; bring "
-          "those origins back, add origins, or run `lacuna expire`",
-          Copies::kRoomKeptPercent);
-      chores_.PutOff(next.table, batch.front());
-      continue;
-    }
-    std::vector<BlobId> absent(batch.begin(), batch.end());
-    std::erase_if(absent, is_here);  // An upload may have come since the review.
-    stored = core_.fetcher().Pull(next.table, absent, &throttle_).status();
-    if (!stored) break;
-    for (const BlobId& blob : batch) {
-      if (is_here(blob)) {
-        fetched.push_back(blob);
-      } else {
-        chores_.PutOff(next.table, blob);
-        ++unsupplied_;
-      }
-    }
-    if (Clock::now() >= deadline) break;
-  }
-  survey_.Review(next.table, fetched);
-  return stored;
+void RepairService::ReviewNewCopies() {
+  const std::map<std::string, std::vector<BlobId>> stored = copier_.TakeStored();
+  if (stored.empty()) return;
+  Chore::FoundWork();
+  for (const auto& [table, blobs] : stored) survey_.NoteCopies(table, blobs);
+  TellCopier();
+  PublishOutcome();
 }
 
 void RepairService::NoteTotalsLocked() {
@@ -340,18 +296,17 @@ void RepairService::PublishSurvey(const Moment& moment) {
   last_.began = last_round_;
   last_.complete = seen_ && unheard_.empty() && survey_.complete();
   last_.neglects = !seen_ || survey_.neglects();
-  // While copies are missing, what kept them away stands until the next try has ended.
-  if (last_.totals.missing == 0 || !survey_.problem().empty()) last_.problem = Problem();
+  // While copies are surplus, what kept them here stands until the next try has ended.
+  if (last_.totals.surplus == 0 || !survey_.problem().empty()) last_.problem = Problem();
 }
 
 void RepairService::PublishOutcome() {
-  if (std::exchange(logged_, Problem()) != Problem() && !logged_.empty())
-    spdlog::warn("{}", logged_);
+  std::string problem = copier_.failures().problem;
+  if (problem.empty()) problem = Problem();
+  if (std::exchange(logged_, problem) != problem && !problem.empty()) spdlog::warn("{}", problem);
   const MutexLock lock(mutex_);
   NoteTotalsLocked();
   last_.problem = Problem();
-  last_.unsupplied = unsupplied_;
-  last_.cannot_store = cannot_store_;
 }
 
 std::string RepairService::Problem() const {
@@ -369,8 +324,9 @@ void RepairService::CheckDisk() {
 }
 
 bool RepairService::full() const {
+  const bool cannot_store = copier_.failures().cannot_store;
   const MutexLock lock(mutex_);
-  return !disk_ || crowded_ || last_.cannot_store;
+  return !disk_ || crowded_ || cannot_store;
 }
 
 Backlog RepairService::backlog() const {
@@ -435,8 +391,8 @@ Exposure RepairService::exposure(std::set<std::string> down, std::set<std::strin
       exposure.adrift.insert(member.address);
     }
   }
-  // Each survey may count the copies of origins that have gone since. One that is busy with a large
-  // file is not repeated for long, and it alone tells of the copies that its origin lacks.
+  // Each survey may count the copies of origins that have gone since. That of a large tier is not
+  // repeated at once, and it alone tells of the copies that its origin lacks.
   repairing.push_back(last_.Idle());
   for (const std::set<std::string>& known : repairing) {
     const auto is_news = [&](const std::string& address) { return !known.contains(address); };
@@ -472,20 +428,23 @@ net::OriginStatus RepairService::status() const {
   Bucket* const bucket = core_.bucket();
   const std::string of_bucket = bucket != nullptr ? bucket->problem() : "";
   const uint64_t to_recall = bucket != nullptr ? bucket->mover().totals().files_to_recall : 0;
+  const Copier::Failures failures = copier_.failures();
+  const net::RepairProgress progress = copier_.progress();
   const MutexLock lock(mutex_);
+  const std::string& problem = failures.problem.empty() ? last_.problem : failures.problem;
   if (trouble && !of_bucket.empty()) trouble = Error{.message = of_bucket};
   if (trouble) trouble = disk_;
-  if (trouble && last_.problem.empty()) trouble = core_.catalog().CheckRoom();
+  if (trouble && problem.empty()) trouble = core_.catalog().CheckRoom();
   return {.address = core_.peers().self(),
           .reachable = true,
-          .problem = trouble ? last_.problem : trouble.error().message,
+          .problem = trouble ? problem : trouble.error().message,
           .catalog_ok = catalog.ok(),
           .blobs = usage.blobs,
           .bytes = usage.bytes,
           .disk_free_bytes = disk_free_bytes_,
           .missing_copies = last_.totals.missing + to_recall,
           .surplus_copies = last_.totals.surplus,
-          .unreadable_blobs = std::min(last_.unsupplied, last_.totals.missing),
+          .unreadable_blobs = std::min(failures.unsupplied, last_.totals.missing),
           .membership = last_.moment.circumstances.membership,
           .surveyed = last_.complete && last_.moment == now,
           .time_ms = WallMicros() / 1000,
@@ -500,7 +459,8 @@ net::OriginStatus RepairService::status() const {
           .labels = core_.peers().labels(),
           .fewest_copies = last_.FewestCopies(wanted),
           .exposed_blobs = last_.totals.exposed_blobs,
-          .survey_age_ms = last_.AgeMs(now)};
+          .survey_age_ms = last_.AgeMs(now),
+          .repair = progress};
 }
 
 }  // namespace lacuna::origin

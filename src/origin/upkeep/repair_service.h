@@ -1,7 +1,8 @@
 // Keeps this origin's disk as the catalog and the placement say it should be: it sweeps, fetches
 // the copies that it lacks, and drops those that belong elsewhere. Repair after a loss, refilling
 // an empty disk, rebalancing and retirement are all that one job, for staged blobs too.
-// Its work follows what has changed. journal/upkeep-by-differences.md gives the reasons.
+// This decides what is to be done, and a Copier does the fetching meanwhile. Its work follows what
+// has changed. journal/upkeep-by-differences.md gives the reasons.
 #pragma once
 
 #include <atomic>
@@ -16,8 +17,8 @@
 #include "base/mutex.h"
 #include "net/wire.h"
 #include "origin/core.h"
+#include "origin/repair/copier.h"
 #include "origin/store/pulse.h"
-#include "origin/store/throttle.h"
 #include "origin/upkeep/chores.h"
 #include "origin/upkeep/protection.h"
 #include "origin/upkeep/scrubber.h"
@@ -30,7 +31,7 @@ class RepairService {
  public:
   RepairService(Core& core, Scrubber& scrubber, const Options& options, std::stop_token stop);
 
-  // Does what is due. May take a minute or more.
+  // Does what is due, which may take a minute or more. Copies go on arriving between two calls.
   void Tick();
   // See Reaper::Wanted. It waits for Tick().
   Result<std::vector<bool>> AreWanted(const std::string& table, const std::vector<Digest>& files);
@@ -50,7 +51,7 @@ class RepairService {
   bool full() const;
   Backlog backlog() const;
   uint64_t freed_bytes() const { return survey_.freed_bytes(); }
-  uint64_t repaired_bytes() const { return throttle_.spent_bytes(); }
+  uint64_t repaired_bytes() const { return copier_.received_bytes(); }
 
  private:
   // What every blob's duty and protection depend on.
@@ -80,8 +81,6 @@ class RepairService {
     bool neglects = false;
     Chores::Totals totals;
     bool needs_blobs = false;
-    uint64_t unsupplied = 0;
-    bool cannot_store = false;
     std::string problem;
 
     int64_t AgeMs(const Moment& now) const;  // See net::OriginStatus.
@@ -108,15 +107,14 @@ class RepairService {
                       Visits& visits);
   // `rest` is absent unless this round has tried all that was left.
   void ScheduleRetries(std::optional<Duration> rest);
-  void ForgetFailures();
   void Recount();
-  Status FetchMissing();
-  Status FetchSome();
+  // Gives the copier the news of the last reviews.
+  void TellCopier();
+  void ReviewNewCopies();
   std::string Problem() const;
   void NoteTotalsLocked() LACUNA_REQUIRES(mutex_);
   void PublishSurvey(const Moment& moment);
   void PublishOutcome();
-  // Whether so little room is left that it is kept for publishes and for last copies.
 
   Core& core_;
   const Scrubber& scrubber_;
@@ -124,7 +122,7 @@ class RepairService {
   const Duration repair_after_;
   const Duration recount_interval_max_;
   const std::stop_token stop_;
-  Throttle throttle_;
+  Copier copier_;
   Pulse pulse_;
   std::atomic<Deadline> look_began_ = Deadline::max();  // Of a running Visit() or AllTables().
 
@@ -145,11 +143,9 @@ class RepairService {
   std::set<std::string> to_recount_;
   std::set<std::string> lapsed_;  // Tables of which a stage has.
   std::set<std::string>
-      unheard_;              // Origins that are up, and have yet to say what they have staged.
-  uint64_t unsupplied_ = 0;  // These three are since the last retry.
-  bool cannot_store_ = false;
-  std::string failure_;
-  std::string logged_;  // The last problem.
+      unheard_;          // Origins that are up, and have yet to say what they have staged.
+  std::string failure_;  // Since the last retry.
+  std::string logged_;   // The last problem.
 
   mutable Mutex mutex_;
   Report last_ LACUNA_GUARDED_BY(mutex_);

@@ -3,8 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <random>
+#include <cstdlib>
 
+#include "base/parallel.h"
 #include "base/text.h"
 #include "format/file_check.h"
 #include "origin/bucket/bucket.h"
@@ -17,6 +18,17 @@ constexpr uint64_t kLeastCostBytes = 16 << 10;  // Stands for the seek that a sm
 constexpr uint64_t kLeastBytesPerS = 20'000'000;
 constexpr Duration kLatenessMin = std::chrono::minutes(1);
 constexpr uint64_t kForeseenSecondsMax = 1'000'000'000;  // More would overflow a Duration.
+constexpr uint64_t kBytesPerSOfAThread = 200'000'000;    // What one disk gives to one reader.
+constexpr size_t kThreadsMax = 16;
+constexpr size_t kCopiesPerStep = 1024;  // The number of threads is chosen for each step.
+constexpr const char* kPlaceFile = "scrub-place";
+constexpr Duration kSaveInterval = std::chrono::seconds(5);
+
+// Any place is as good as another to start from, so a damaged file does no harm.
+uint64_t LoadPlace(const Path& path) {
+  const Result<std::string> text = PosixFileSystem().ReadFile(path);
+  return text ? std::strtoull(text->c_str(), nullptr, 16) : 0;
+}
 
 }  // namespace
 
@@ -29,11 +41,89 @@ uint64_t ScrubRate(uint64_t bytes_left, Duration elapsed, Duration interval) {
                   static_cast<uint64_t>(static_cast<double>(bytes_left) / Seconds(left)));
 }
 
+// One reading of all copies.
+class Scrubber::Pass {
+ public:
+  Pass(Scrubber& scrubber, std::vector<std::pair<Copy, uint64_t>> copies, Deadline began)
+      : scrubber_(scrubber), copies_(std::move(copies)), began_(began), read_(copies_.size()) {
+    // Each pass has the same order, so that each copy is read once in any interval.
+    std::ranges::sort(copies_, {}, [&](const auto& copy) {
+      return copy.first.second.digest.Prefix() - scrubber_.first_place_;
+    });
+    for (const auto& [copy, cost_bytes] : copies_) bytes_left_ += cost_bytes;
+    const std::optional<uint64_t>& rate = scrubber_.bytes_per_s_;
+    if (rate && std::chrono::seconds(bytes_left_ / *rate) > scrubber_.interval_) {
+      spdlog::warn("at --scrub-rate, rereading {} takes longer than --scrub-interval",
+                   FormatSize(bytes_left_));
+    }
+  }
+
+  // Returns false if it was stopped.
+  bool Run() {
+    const std::stop_token& stop = scrubber_.stop_;
+    for (size_t first = 0; first < copies_.size() && !stop.stop_requested();
+         first += kCopiesPerStep) {
+      const size_t threads =
+          std::min({1 + (Pace() / kBytesPerSOfAThread), kThreadsMax, CoreCount()});
+      std::ignore = ParallelFor(std::min(kCopiesPerStep, copies_.size() - first), threads,
+                                [&](size_t i) { return Read(first + i); });
+    }
+    const MutexLock lock(mutex_);
+    SaveLocked();
+    return !stop.stop_requested();
+  }
+
+ private:
+  // Sets the rate for what is left, and returns it.
+  uint64_t Pace() {
+    const MutexLock lock(mutex_);
+    if (const std::optional<uint64_t>& rate = scrubber_.bytes_per_s_) {
+      scrubber_.pass_ends_earliest_ =
+          After(std::chrono::seconds(std::min(bytes_left_ / *rate, kForeseenSecondsMax)));
+      return *rate;
+    }
+    const uint64_t rate = ScrubRate(bytes_left_, Clock::now() - began_, scrubber_.interval_);
+    scrubber_.throttle_.SetRate(rate);
+    return rate;
+  }
+
+  Status Read(size_t index) {
+    Pace();
+    scrubber_.Check(copies_[index].first);
+    LACUNA_TRY(scrubber_.throttle_.Spend(0));  // If it was stopped, the copy has not been read.
+    MutexLock lock(mutex_);
+    bytes_left_ -= copies_[index].second;
+    read_[index] = true;
+    while (first_unread_ < read_.size() && read_[first_unread_]) ++first_unread_;
+    if (Clock::now() >= save_due_) SaveLocked();
+    lock.unlock();
+    scrubber_.CheckSuspects();
+    return {};
+  }
+
+  void SaveLocked() LACUNA_REQUIRES(mutex_) {
+    const bool is_midway = first_unread_ > 0 && first_unread_ < copies_.size();
+    scrubber_.SavePlace(is_midway ? copies_[first_unread_].first.second.digest.Prefix()
+                                  : scrubber_.first_place_);
+    save_due_ = After(kSaveInterval);
+  }
+
+  Scrubber& scrubber_;
+  std::vector<std::pair<Copy, uint64_t>> copies_;
+  const Deadline began_;
+  Mutex mutex_;
+  std::vector<bool> read_ LACUNA_GUARDED_BY(mutex_);
+  size_t first_unread_ LACUNA_GUARDED_BY(mutex_) = 0;
+  uint64_t bytes_left_ LACUNA_GUARDED_BY(mutex_) = 0;
+  Deadline save_due_ LACUNA_GUARDED_BY(mutex_) = After(kSaveInterval);
+};
+
 Scrubber::Scrubber(BlobStore& store, const Options& options, std::stop_token stop)
-    : store_(store),
+    : place_path_(options.data / kPlaceFile),
+      first_place_(LoadPlace(place_path_)),
+      store_(store),
       interval_(options.scrub_interval),
       bytes_per_s_(options.scrub_bytes_per_s),
-      order_seed_(std::random_device()()),
       stop_(std::move(stop)),
       throttle_(bytes_per_s_.value_or(kLeastBytesPerS), stop_) {}
 
@@ -55,31 +145,15 @@ void Scrubber::Tick() {
     spdlog::warn("can't scrub: {}", copies.error().message);
     return;
   }
-  // Each pass has the same order, so that each copy is read once in any interval. Each process has
-  // another, so that an origin which restarts often does not always check the same ones.
-  std::ranges::sort(*copies, {}, [this](const auto& copy) {
-    return FastHash(copy.first.second.digest.view(), order_seed_);
-  });
-  uint64_t bytes_left = 0;
-  for (const auto& [copy, cost_bytes] : *copies) bytes_left += cost_bytes;
-  if (bytes_per_s_ && std::chrono::seconds(bytes_left / *bytes_per_s_) > interval_) {
-    spdlog::warn("at --scrub-rate, rereading {} takes longer than --scrub-interval",
-                 FormatSize(bytes_left));
-  }
-  for (const auto& [copy, cost_bytes] : *copies) {
-    if (stop_.stop_requested()) return;
-    if (bytes_per_s_) {
-      pass_ends_earliest_ =
-          After(std::chrono::seconds(std::min(bytes_left / *bytes_per_s_, kForeseenSecondsMax)));
-    } else {
-      throttle_.SetRate(ScrubRate(bytes_left, Clock::now() - began, interval_));
-    }
-    Check(copy);
-    bytes_left -= cost_bytes;
-    CheckSuspects();
-  }
+  if (!Pass(*this, *std::move(copies), began).Run()) return;
   pass_due_ = Deadline::max();
   ++passes_;
+}
+
+// If the disk fails this, the next process only reads some copies sooner than it had to.
+void Scrubber::SavePlace(uint64_t place) {
+  if (std::exchange(saved_place_, place) == place) return;
+  std::ignore = PosixFileSystem().WriteFile(place_path_, std::format("{:016x}\n", place));
 }
 
 Duration Scrubber::lateness() const {

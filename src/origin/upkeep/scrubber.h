@@ -24,6 +24,9 @@ class Bucket;
 // within its interval even if the disk is busy with other work at times.
 uint64_t ScrubRate(uint64_t bytes_left, Duration elapsed, Duration interval);
 
+// It goes round the copies in the order of their digests, on as many threads as its rate needs. Its
+// place is kept on disk, and a process begins its passes where the last one stopped. So all copies
+// are read even if the origin restarts more often than a pass takes.
 // Tick() is for one thread; the rest is thread-safe.
 class Scrubber {
  public:
@@ -46,17 +49,23 @@ class Scrubber {
  private:
   using Copy = std::pair<std::string, BlobId>;
 
+  class Pass;
+
   // Each with the bytes that reading it costs.
   Result<std::vector<std::pair<Copy, uint64_t>>> ListCopies();
+  // The prefix of the first digest that has yet to be read. One call at a time.
+  void SavePlace(uint64_t place);
   void CheckSuspects();
   void Check(const Copy& copy, bool is_suspect = false);
   Status Reread(const BlobStore::OpenFile& open, const BlobId& blob);
 
+  const Path place_path_;
+  const uint64_t first_place_;
+  uint64_t saved_place_ = first_place_;
   BlobStore& store_;
   Bucket* bucket_ = nullptr;
   const Duration interval_;
   const std::optional<uint64_t> bytes_per_s_;
-  const uint64_t order_seed_;
   const std::stop_token stop_;
   Throttle throttle_;
   Deadline next_pass_;

@@ -12,6 +12,7 @@ namespace {
 
 // The clocks that a grace is measured by can change.
 constexpr Duration kGraceLookInterval = std::chrono::minutes(1);
+constexpr const char* kStageOfLateCopies = "late-copies";  // No client can name it.
 
 std::string WhyNotSurveyed(const std::string& table, const Error& error) {
   const bool damaged = error.reason == Reason::kDamagedDatabase;
@@ -109,6 +110,17 @@ void DiskSurvey::Review(const std::string& table, std::span<const BlobId> blobs)
   const auto known = tables_.find(table);
   if (known == tables_.end() || !known->second.followed) return;
   chores_.Review(known->second.inventory, known->second.offered, blobs);
+}
+
+// A sweep frees only what something explains, so such a copy gets a stage that has lapsed.
+void DiskSurvey::NoteCopies(const std::string& table, std::span<const BlobId> blobs) {
+  const Table& known = Find(table);
+  std::vector<BlobId> late(blobs.begin(), blobs.end());
+  std::erase_if(late, [&](const BlobId& blob) {
+    return !known.followed || known.inventory.needs().Has(blob) || known.inventory.IsStaged(blob);
+  });
+  if (!late.empty()) core_.leases().Adopt(table, kStageOfLateCopies, late, Clock::now());
+  Review(table, blobs);
 }
 
 bool DiskSurvey::MayBeWanted(const std::string& table, const BlobId& blob) const {

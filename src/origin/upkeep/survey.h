@@ -34,6 +34,9 @@ class DiskSurvey {
   Result<std::set<std::string>> AllTables() const;
   void Visit(const std::string& table, Depth depth);
   void Review(const std::string& table, std::span<const BlobId> blobs);
+  // Reviews copies that repair has stored. One that came after its version or its stage had ended
+  // is left to the next sweep.
+  void NoteCopies(const std::string& table, std::span<const BlobId> blobs);
   // As of the last visit, whether a version or a publish needs the blob, or may.
   bool MayBeWanted(const std::string& table, const BlobId& blob) const;
   // Takes in staged blobs that other origins hold. With `only`, these replace all earlier ones.

@@ -1,0 +1,91 @@
+#include "origin/store/leeway.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace lacuna::origin {
+namespace {
+
+constexpr Duration kStretch = std::chrono::milliseconds(200);
+constexpr double kQuickSeconds = 0.03;
+constexpr double kSlowSeconds = 0.3;
+constexpr Duration kBurst = std::chrono::milliseconds(5);
+
+// Repair may have kUsableShare of the capacity, less kMargin times the others' traffic.
+constexpr double kUsableShare = 0.9;
+constexpr double kMargin = 1.25;
+constexpr double kLeastShare = 1.0 / 16;
+constexpr double kLeastBytesPerS = 4e6;
+// Traffic below either of these is no reason to hold repair back.
+constexpr double kNegligibleShare = 0.02;
+constexpr double kNegligibleBytesPerS = 1e6;
+
+// A repair that is held back would never find out that there is more capacity. So in the last two
+// of every so many stretches it tries for kProbeGain times as much. Most herds are over by then.
+constexpr int64_t kStretchesPerProbe = 25;
+constexpr double kProbeGain = 1.5;
+// How far the estimate falls, in one stretch, towards what an unhindered repair achieves.
+constexpr double kFallShare = 0.25;
+
+}  // namespace
+
+// The first stretch of a burst also fills the sockets' buffers, so only what two in a row have
+// achieved counts.
+void Leeway::EndStretch(Lane& lane) {
+  const auto& [last, current, capacity, paid_until, shared_stretches] = lane;
+  const double sustained =
+      static_cast<double>(std::min(last.bytes, current.bytes)) / Seconds(kStretch);
+  if (sustained > capacity) {
+    lane.capacity_bytes_per_s = sustained;
+  } else if (last.has_repair && current.has_repair && !last.held_back && !current.held_back) {
+    lane.capacity_bytes_per_s -= kFallShare * (capacity - sustained);
+  }
+  lane.shared_stretches = current.is_shared ? shared_stretches + 1 : 0;
+  lane.last = std::exchange(lane.current, {});
+}
+
+void Leeway::AdvanceLocked(Deadline now) {
+  if (now <= now_) return;
+  const double seconds = Seconds(now - std::exchange(now_, now));
+  quick_bytes_per_s_ *= std::exp(-seconds / kQuickSeconds);
+  slow_bytes_per_s_ *= std::exp(-seconds / kSlowSeconds);
+  const int64_t stretch = now.time_since_epoch() / kStretch;
+  for (int64_t passed = std::min<int64_t>(stretch - stretch_, 2); passed > 0; --passed) {
+    std::ranges::for_each(lanes_, EndStretch);
+  }
+  stretch_ = stretch;
+}
+
+void Leeway::NoteOthers(uint64_t bytes, Deadline now) {
+  const MutexLock lock(mutex_);
+  AdvanceLocked(now);
+  quick_bytes_per_s_ += static_cast<double>(bytes) / kQuickSeconds;
+  slow_bytes_per_s_ += static_cast<double>(bytes) / kSlowSeconds;
+  for (Lane& lane : lanes_) lane.current.bytes += bytes;
+}
+
+Deadline Leeway::Reserve(Way way, uint64_t bytes, Deadline now) {
+  const MutexLock lock(mutex_);
+  AdvanceLocked(now);
+  Lane& lane = lanes_.at(static_cast<size_t>(way));
+  lane.current.bytes += bytes;
+  lane.current.has_repair = true;
+  const double others = std::max(quick_bytes_per_s_, slow_bytes_per_s_);
+  const double capacity = lane.capacity_bytes_per_s;
+  if (others < std::max(kNegligibleBytesPerS, kNegligibleShare * capacity)) {
+    return lane.paid_until = now;
+  }
+  lane.current.is_shared = true;
+  const bool probes = lane.shared_stretches % kStretchesPerProbe >= kStretchesPerProbe - 2;
+  const double left =
+      probes ? (kProbeGain * capacity) - others : (kUsableShare * capacity) - (kMargin * others);
+  const std::chrono::duration<double> cost(
+      static_cast<double>(bytes) / std::max({left, kLeastShare * capacity, kLeastBytesPerS}));
+  const Deadline turn = std::max(lane.paid_until, now - kBurst);
+  lane.paid_until = turn + std::chrono::duration_cast<Duration>(cost);
+  lane.current.held_back = lane.current.held_back || turn > now;
+  return std::max(turn, now);
+}
+
+}  // namespace lacuna::origin
