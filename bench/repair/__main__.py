@@ -145,7 +145,7 @@ def herd(folder: Path, options: argparse.Namespace) -> str:
         return took_s
 
     def slowest_wait() -> float:
-        time.sleep(1)
+        time.sleep(2)
         with ThreadPoolExecutor(len(hosts)) as pool:
             return max(pool.map(ask, tier.hosts))
 
@@ -162,12 +162,14 @@ def herd(folder: Path, options: argparse.Namespace) -> str:
             lost = tier.origins.pop()
             lost.kill()
             tier.await_repair()
-            began, before = time.monotonic(), sum(len(files_of(o)) for o in tier.origins)
+            began, sent = time.monotonic(), sum(network.sent_bytes(origins))
             busy = []
             while len(busy) < 4 and (wait_s := slowest_wait()) and not tier.is_settled():
                 busy.append(wait_s)
-            files = sum(len(files_of(o)) for o in tier.origins) - before
-            share = files * 64 / (time.monotonic() - began) / options.origin_mbit_s / 5
+            sent = sum(network.sent_bytes(origins)) - sent
+            share = (
+                8e-6 * sent / (time.monotonic() - began) / options.origin_mbit_s / len(tier.origins)
+            )
             network.uncap(origins)
             tier.settle()
             network.cap(origins, options.origin_mbit_s)
@@ -175,7 +177,7 @@ def herd(folder: Path, options: argparse.Namespace) -> str:
             table.check(tier.origins)
     assert busy, "the repair ended too soon: raise --gb"
     waits = [" ".join(f"{each:.2f}" for each in side) for side in (busy, calm)]
-    return f"{waits[0]} s in repair, {waits[1]} s calm; repair had {share:.0%} of the links"
+    return f"{waits[0]} s in repair, {waits[1]} s calm; links {share:.0%} used in repair"
 
 
 def free(folder: Path, options: argparse.Namespace) -> str:

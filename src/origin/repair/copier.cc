@@ -6,13 +6,15 @@
 #include <utility>
 
 #include "base/executor.h"
+#include "net/transport/link_queue.h"
 
 namespace lacuna::origin {
 namespace {
 
 using Verdict = RepairSchedule::Verdict;
 
-constexpr size_t kDescriptorsPerOwnOne = 4;  // The rest are for serving.
+constexpr size_t kDescriptorsPerOwnOne = 4;                  // The rest are for serving.
+constexpr Duration kNearJobTime = std::chrono::seconds(30);  // Enough even on a slow link.
 constexpr Duration kSpeedSpan = std::chrono::minutes(1);
 
 size_t DescriptorsMax() {
@@ -49,6 +51,8 @@ void Copier::Advance(const Change& change) {
   while (!stop_.stop_requested()) {
     std::optional<RepairSchedule::Job> job = schedule_.Next(Clock::now());
     if (!job) break;
+    // Otherwise the copies fill the queues of the links, and every head check waits in those.
+    if (job->near) net::LinkQueue::OfProcess().KeepShortUntil(After(kNearJobTime));
     ++threads_;
     std::stop_token give_up = calls_[job->source].get_token();
     RunInBackground([this, job = *std::move(job), give_up] { Run(job, give_up); });

@@ -11,6 +11,7 @@
 #include "net/column_wire.h"
 #include "net/transport/socket.h"
 #include "origin/bucket/bucket.h"
+#include "origin/server/repair_reads.h"
 #include "origin/server/replies.h"
 
 namespace lacuna::origin {
@@ -105,6 +106,8 @@ std::optional<std::string> LinkAskedFor(const net::AsyncExchange& exchange) {
 
 net::Task<Status> Downloads::Write(net::AsyncExchange& exchange, std::string_view bytes) {
   sent_bytes_.Add(net::RoleName(exchange.peer()->role), bytes.size());
+  if (IsForRepair(exchange)) return WriteInLeeway(core_.leeway(), exchange, bytes);
+  core_.leeway().NoteOthers(bytes.size(), Clock::now());
   const bool paced = send_bytes_per_s_ > 0 && exchange.peer()->role == net::Role::kHost;
   return paced ? WritePaced(exchange, bytes) : exchange.Write(bytes);
 }

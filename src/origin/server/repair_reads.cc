@@ -12,9 +12,11 @@ bool IsForRepair(const net::AsyncExchange& exchange) {
 
 net::Task<Status> WriteInLeeway(Leeway& leeway, net::AsyncExchange& exchange,
                                 std::string_view bytes) {
-  const Deadline now = Clock::now();
-  if (const Deadline turn = leeway.Reserve(Leeway::Way::kOut, bytes.size(), now); turn > now) {
-    const bool wanted = co_await net::SleepUntil(turn, exchange.stop_token());
+  const Leeway::Ticket ticket = leeway.Reserve(Leeway::Way::kOut, bytes.size(), Clock::now());
+  for (;;) {
+    const Duration wait = leeway.TimeToWait(ticket, Clock::now());
+    if (wait == Duration::zero()) break;
+    const bool wanted = co_await net::SleepUntil(After(wait), exchange.stop_token());
     if (!wanted) co_return net::Closed();
   }
   co_return co_await exchange.Write(bytes);

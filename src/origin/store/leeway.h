@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "base/clock.h"
 #include "base/mutex.h"
@@ -13,15 +14,22 @@ namespace lacuna::origin {
 // Nobody tells an origin how fast its link and its disks are. So this measures what the origin
 // sustains in all, and lets repair have what the other traffic leaves of that, less a margin into
 // which that traffic can grow. While there is no other traffic, repair has no limit. However much
-// there is, repair keeps a sixteenth. Thread-safe. It reads no clock, so a test can play a link.
+// there is, repair has a sixteenth after a few seconds. Thread-safe. It reads no clock, so a test
+// can play a link.
 class Leeway {
  public:
   enum class Way : uint8_t { kOut, kIn };
+  struct Ticket {
+    Way way = Way::kOut;
+    uint64_t bytes_before = 0;
+  };
 
   // For what the origin sends to hosts, publishers and commits.
   void NoteOthers(uint64_t bytes, Deadline now);
-  // Returns when repair may move these bytes, which is `now` unless it has to give way.
-  Deadline Reserve(Way way, uint64_t bytes, Deadline now);
+  // Joins the queue of repair's transfers, which go in the order in which they came.
+  Ticket Reserve(Way way, uint64_t bytes, Deadline now);
+  // Zero if the ticket's bytes may go. Otherwise, how long to wait before asking again.
+  Duration TimeToWait(const Ticket& ticket, Deadline now);
 
  private:
   // What happened in one stretch of time. All stretches have the same length.
@@ -35,12 +43,15 @@ class Leeway {
     Stretch last;
     Stretch current;
     double capacity_bytes_per_s = 0;
-    Deadline paid_until;
+    uint64_t reserved_bytes = 0;
+    double owed_bytes = 0;  // Of those, what the limit has yet to allow. Below 0, it is credit.
     int64_t shared_stretches = 0;  // In a row, up to the last.
   };
 
   void AdvanceLocked(Deadline now) LACUNA_REQUIRES(mutex_);
   static void EndStretch(Lane& lane);
+  // In bytes a second. Absent if repair has none.
+  std::optional<double> LimitLocked(const Lane& lane) const LACUNA_REQUIRES(mutex_);
 
   Mutex mutex_;
   Deadline now_ LACUNA_GUARDED_BY(mutex_);

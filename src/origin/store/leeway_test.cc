@@ -27,7 +27,7 @@ class LinkTest : public testing::TestWithParam<double> {
     for (const Deadline end = now_ + length; now_ < end; now_ += kStep) {
       if (repairs && allowed_ < 1 && !turn_)
         turn_ = leeway_.Reserve(Leeway::Way::kOut, static_cast<uint64_t>(step_bytes), now_);
-      if (turn_ && now_ >= *turn_) {
+      if (turn_ && leeway_.TimeToWait(*turn_, now_) == Duration::zero()) {
         turn_.reset();
         allowed_ += 1;
       }
@@ -43,7 +43,7 @@ class LinkTest : public testing::TestWithParam<double> {
   double link_bytes_per_s_ = GetParam();
   Leeway leeway_;
   Deadline now_ = Deadline(1000h);
-  std::optional<Deadline> turn_;
+  std::optional<Leeway::Ticket> turn_;
   double allowed_ = 0;  // What repair may send now, in steps of the whole link.
 };
 
@@ -55,7 +55,7 @@ TEST_P(LinkTest, AHerdTakesTheLinkAndGivesItBack) {
   const Shares lasting = Play(60s, 1);
   EXPECT_GT(lasting.hosts, 0.85);
   EXPECT_GT(lasting.repair, 0.05);
-  EXPECT_GT(Play(3s, 0).repair, 0.7);
+  EXPECT_GT(Play(3s, 0).repair, 0.8);
 }
 
 TEST_P(LinkTest, ARepairThatBeginsUnderSteadyLoadFindsWhatIsFree) {

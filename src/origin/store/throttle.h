@@ -25,9 +25,8 @@ class Throttle {
   Status Spend(uint64_t bytes) {
     spent_bytes_ += bytes;
     const Deadline now = Clock::now();
-    const Deadline turn = std::max(Reserve(bytes, now),
-                                   leeway_ ? leeway_->Reserve(Leeway::Way::kIn, bytes, now) : now);
-    if (turn > now) SleepFor(turn - now, stop_);
+    if (const Deadline turn = Reserve(bytes, now); turn > now) SleepFor(turn - now, stop_);
+    if (leeway_ != nullptr) AwaitLeeway(bytes);
     if (!stop_.stop_requested()) return {};
     return Fail(Code::kCancelled, Reason::kStopping, "the origin is stopping");
   }
@@ -48,6 +47,14 @@ class Throttle {
                                              static_cast<double>(*bytes_per_s_));
     return paid_until_ =
                std::max(paid_until_, now - kBurst) + std::chrono::duration_cast<Duration>(cost);
+  }
+
+  void AwaitLeeway(uint64_t bytes) {
+    const Leeway::Ticket ticket = leeway_->Reserve(Leeway::Way::kIn, bytes, Clock::now());
+    for (;;) {
+      const Duration wait = leeway_->TimeToWait(ticket, Clock::now());
+      if (wait == Duration::zero() || !SleepFor(wait, stop_)) return;
+    }
   }
 
   const std::stop_token stop_;
