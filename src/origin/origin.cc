@@ -124,6 +124,10 @@ class Metrics final : public prometheus::Collectable {
         One("handshake_failures_total", "Failed TLS handshakes", server.handshakes_failed),
         One("reads_active", "Reads being served", load.admitted),
         One("listeners", "Hosts waiting to hear of a publish", router_.notices().listeners()),
+        One("streams", "Hosts' open streams", router_.streams().open()),
+        One("stream_head_checks_total", "Head checks that came on those",
+            router_.streams().head_checks()),
+        One("frames_sent_total", "Frames sent to hosts", router_.streams().frames_sent()),
         One("reads_queued", "Reads waiting for a turn", load.waiting),
         One("received_bytes_total", "Bytes uploaded by publishers", transfers.bytes_received()),
         One("catalog_up", "1 if it can vouch for heads", status.catalog_ok ? 1 : 0),
@@ -216,6 +220,7 @@ class RunningOrigin final : public Origin {
     const net::ServerOptions server{.listen = options.listen,
                                     .tls = options.tls,
                                     .io_threads = options.threads,
+                                    .bulk_threads = options.threads,
                                     .blocking_threads_max = router_.blocking_threads_needed()};
     const net::AsyncHandler handler{[this](auto& exchange) { return router_.Serve(exchange); }};
     LACUNA_ASSIGN(server_, net::HttpServer::Start(server, handler));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -53,6 +54,11 @@ Status Recorder::Commit(const Batch& batch) {
 Status Recorder::SyncAndRecord(const Batch& batch) {
   // The bytes were verified and written already. A crash here leaves some of them, unheld.
   LACUNA_TRY(SyncData(batch));
+  size_t places = 0;
+  for (const auto& [key, item] : batch.items()) {
+    places += item.change.hold.size() + item.change.evict.size() + item.change.release.size();
+  }
+  presence_.MakeRoomForPlaces(places);
   const MutexLock lock(transaction_mutex_);
   return RecordLocked(batch);
 }
@@ -65,11 +71,22 @@ Status Recorder::SyncData(const Batch& batch) {
   for (SparseFile* file : written) file->StartSync();
   // All are synced even after a failure, so that one retry learns of everything that was lost.
   std::vector<Status> outcomes(written.size());
-  LACUNA_TRY(ParallelFor(written.size(), threads_max_, [&](size_t i) {
-    outcomes[i] = written[i]->WriteFooter();
-    if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
-    return Status();
-  }));
+  // A segment's first file syncs it for all, so each gets its footer before that.
+  std::set<std::string> on_disk;
+  for (size_t i = 0; i < written.size(); ++i) {
+    on_disk.insert(written[i]->location().file_name);
+    if (written[i]->in_segment()) outcomes[i] = written[i]->WriteFooter();
+  }
+  LACUNA_TRY(ParallelFor(written.size(), std::clamp<size_t>(on_disk.size(), 1, threads_max_),
+                         [&](size_t i) {
+                           if (outcomes[i].ok()) outcomes[i] = written[i]->WriteFooter();
+                           if (outcomes[i].ok()) outcomes[i] = written[i]->Sync();
+                           return Status();
+                         }));
+  // The disk's own error comes before the losses that it caused in the same segment.
+  for (const Status& outcome : outcomes) {
+    if (!outcome.ok() && outcome.error().reason != Reason::kFillIncomplete) return outcome;
+  }
   for (const Status& outcome : outcomes) LACUNA_TRY(outcome);
   return {};
 }
