@@ -386,7 +386,7 @@ class RunningOrigin final : public Origin {
 }  // namespace
 
 Status CheckOptions(Options options) {
-  if (options.repair_bytes_per_s == 0 || options.scrub_bytes_per_s == 0U) {
+  if (options.repair_bytes_per_s == 0U || options.scrub_bytes_per_s == 0U) {
     return BadSetting("--repair-rate and --scrub-rate must be above 0");
   }
   if (options.advertise.empty()) options.advertise = options.listen.ToString();
