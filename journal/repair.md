@@ -1,5 +1,7 @@
 # Repair when an origin is up, but can't do its share
 
+[A later entry](repair-pipeline.md) has how the copies are fetched today, and how fast.
+
 ## The problem
 
 [Repair is a pull](placement.md): each origin works out what it should hold, and fetches it. The rule knew two kinds of

@@ -163,7 +163,7 @@ def herd(folder: Path, options: argparse.Namespace) -> str:
             lost.kill()
             tier.await_repair()
             began, sent = time.monotonic(), sum(network.sent_bytes(origins))
-            busy = []
+            busy: list[float] = []
             while len(busy) < 4 and (wait_s := slowest_wait()) and not tier.is_settled():
                 busy.append(wait_s)
             sent = sum(network.sent_bytes(origins)) - sent

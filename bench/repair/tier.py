@@ -56,7 +56,7 @@ class Ballast(LargeTable):
     def check(self, origins: list[Node], every_copy: bool = True) -> None:
         """Each copy on these origins has the right bytes, and each file has all its copies."""
         body = self._sealed[: -self._footer_size]
-        copies = defaultdict(int)
+        copies: dict[str, int] = defaultdict(int)
         for path in (path for origin in origins for path in files_of(origin)):
             with contextlib.suppress(FileNotFoundError):
                 found = memoryview(path.read_bytes())
@@ -115,7 +115,7 @@ class Tier:
             node.kill()
 
     def run(self, *arguments: Argument) -> str:
-        return run(*arguments, config=self.publisher_config, timeout=PATIENCE_S).stdout
+        return str(run(*arguments, config=self.publisher_config, timeout=PATIENCE_S).stdout)
 
     def publish(self, table: str, *arguments: Argument) -> str:
         return self.run("publish", table, *arguments)

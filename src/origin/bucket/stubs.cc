@@ -7,8 +7,8 @@
 
 #include "base/parallel.h"
 #include "format/file_check.h"
+#include "net/metadata_call.h"
 #include "origin/bucket/use_wire.h"
-#include "origin/replication/metadata_call.h"
 
 namespace lacuna::origin {
 namespace {
@@ -219,7 +219,7 @@ std::vector<Result<Stubs::Copied>> Stubs::CopyFrom(const std::string& address,
   };
   if (!suspects.empty()) std::ignore = call(net::Call::kSuspect, net::EncodeBlobs(suspects));
   const std::map<Digest, std::string> footers =
-      AskForMetadata(wanted, std::bind_front(call, net::Call::kGetMetadata));
+      net::AskForMetadata(wanted, std::bind_front(call, net::Call::kGetMetadata));
   std::ignore = ParallelFor(files.size(), kCopiedAtOnce, [&](size_t i) {
     const auto footer = footers.find(files[i]);
     const std::optional<Stub>& theirs = stub_at(i);

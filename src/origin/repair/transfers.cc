@@ -6,9 +6,9 @@
 #include <optional>
 
 #include "base/test_controls.h"
+#include "net/metadata_call.h"
 #include "net/rendezvous_wire.h"
 #include "origin/bucket/bucket.h"
-#include "origin/replication/metadata_call.h"
 
 namespace lacuna::origin {
 namespace {
@@ -122,7 +122,7 @@ class Transfers::Running {
 
   // Pages or footers, by place in the job. They have been checked against their digests.
   std::map<size_t, std::string> FetchMetadata(const std::vector<size_t>& items) {
-    std::map<Digest, std::string> found = AskForMetadata(
+    std::map<Digest, std::string> found = net::AskForMetadata(
         BlobsAt(items), [&](const auto& body) { return Post(net::Call::kGetMetadata, body); });
     std::map<size_t, std::string> by_item;
     uint64_t bytes = 0;

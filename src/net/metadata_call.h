@@ -1,4 +1,4 @@
-// Asks one other origin for pages or footers.
+// Asks one origin for pages or footers.
 #pragma once
 
 #include <functional>
@@ -7,13 +7,13 @@
 #include <vector>
 
 #include "base/result.h"
-#include "origin/store/blob_set.h"
+#include "net/wire.h"
 
-namespace lacuna::origin {
+namespace lacuna::net {
 
-// `post` sends the body of a net::Call::kGetMetadata, and returns that of the reply. The result has
+// `post` sends the body of a Call::kGetMetadata, and returns that of the reply. The result has
 // the blobs that came and match their digests.
 std::map<Digest, std::string> AskForMetadata(
     std::vector<BlobId> blobs, const std::function<Result<std::string>(const std::string&)>& post);
 
-}  // namespace lacuna::origin
+}  // namespace lacuna::net
