@@ -43,8 +43,8 @@ class RecordedPages final : public format::PageSource {
     };
     if (tree.files) add(*tree.files);
     for (size_t next = 0; next < pages.size();) {
-      const format::PagePtr page = pages[next++];
-      for (const format::Page::Child& child : page->children()) add(child.page);
+      const format::Page& page = *pages[next++];
+      for (const format::Page::Child& child : page.children()) add(child.page);
     }
     return pages;
   }
@@ -119,7 +119,8 @@ class FrameMaker::Gathering {
   void AddFooters(const std::vector<format::FileEntry>& files) {
     std::vector<Digest> ids;
     for (uint64_t bytes = 0; const format::FileEntry& file : files) {
-      if ((bytes += file.footer_size) <= kFooterBytesMax) ids.push_back(file.id);
+      bytes += file.footer_size;
+      if (bytes <= kFooterBytesMax) ids.push_back(file.id);
     }
     std::map<Digest, std::string> found =
         core_.fetcher().Metadata(token_.table, BlobKind::kFile, ids);
