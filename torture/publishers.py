@@ -341,6 +341,9 @@ class Publisher:
     def index(self, table: str) -> None:
         self._change(table, "index", "index")
 
+    def upgrade(self, table: str) -> None:
+        self._change(table, "upgrade", "upgrade")
+
     def _rollback(self, table: str, steps: int = 0) -> None:
         target = self._earlier(table, steps or self.draw.randint(1, 4))
         self._change(table, "rollback", "rollback", target, target=target)

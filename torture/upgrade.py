@@ -64,7 +64,7 @@ class Upgrade:
                 dataclasses.replace(publisher, program=LACUNA).index(TABLES[0])
             publisher.program = LACUNA
             for table in TABLES:
-                self._cluster.run("upgrade", table, program=LACUNA)
+                publisher.upgrade(table)
             self._recorder.write("upgraded")
             with Crew([partial(publisher.run, think_s=PUBLISH_THINK_S)]):
                 load.work_for(5 * step_s)

@@ -13,7 +13,7 @@ from torture.records import Record
 from torture.sources import TABLES, Source
 
 COPIES = 3
-WITHOUT_AN_ID = {"compact", "index"}  # They take no `--id`, and change no row.
+WITHOUT_AN_ID = {"compact", "index", "upgrade"}  # They take no `--id`, and change no row.
 LOSES_COPIES = {"empty_disk", "old_disk", "damage", *LOSES_DISKS}
 
 
