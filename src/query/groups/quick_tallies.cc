@@ -1,14 +1,13 @@
 #include "query/groups/quick_tallies.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <limits>
 #include <memory>
 #include <optional>
 
-#include "query/simd/nulls.h"
-#include "query/sums/powers.h"
+#include "query/groups/float_tallies.h"
+#include "query/groups/number_tally.h"
 
 namespace lacuna::query {
 namespace {
@@ -17,17 +16,6 @@ using duck::PhysicalType;
 using format::Int128;
 using Run = PlacedRows::Run;
 
-// Room for one batch, of which only what has been written is read.
-template <typename T>
-using Room = std::array<T, STANDARD_VECTOR_SIZE>;
-
-// 1 for each row that both have. Null stands for all rows.
-const uint8_t* Both(const uint8_t* one, const uint8_t* other, size_t rows, Room<uint8_t>& room) {
-  if (one == nullptr || other == nullptr) return one != nullptr ? one : other;
-  simd::Both({one, rows}, other, room.data());
-  return room.data();
-}
-
 class CountTally final : public Tally {
  public:
   using Tally::Tally;
@@ -35,10 +23,10 @@ class CountTally final : public Tally {
 
  private:
   bool AddQuickly(const PlacedRows& rows, const uint8_t* wanted) override {
-    Room<uint8_t> room;
+    BatchRoom<uint8_t> room;
     const uint8_t* counted =
         arguments().empty() ? wanted
-                            : Both(values().ValidOf(*arguments()[0]), wanted, rows.size(), room);
+                            : BothOf(values().ValidOf(*arguments()[0]), wanted, rows.size(), room);
     State* counts = states<State>();
     for (const Run run : rows.runs()) {
       counts[run.group] += counted == nullptr
@@ -52,35 +40,6 @@ class CountTally final : public Tally {
     } else {
       for (size_t row = 0; row < rows.size(); ++row) counts[rows.groups[row]] += counted[row];
     }
-    return true;
-  }
-};
-
-// For a function of one argument that skips nulls. T is int64_t or double.
-template <typename T>
-class NumberTally : public Tally {
- public:
-  using Tally::Tally;
-
- protected:
-  // Takes only the rows that count, of which there is at least one.
-  virtual void AddNumbers(std::span<const T> numbers, const PlacedRows& rows) = 0;
-
-  bool AddQuickly(const PlacedRows& rows, const uint8_t* wanted) override {
-    const Numbers* numbers = values().NumbersOf(*arguments()[0]);
-    if (numbers == nullptr) return false;
-    const auto all = std::get<std::span<const T>>(std::pair(numbers->integers, numbers->doubles));
-    Room<uint8_t> room;
-    const uint8_t* present = Both(numbers->valid, wanted, rows.size(), room);
-    if (present == nullptr) {
-      AddNumbers(all, rows);
-      return true;
-    }
-    Room<T> kept;
-    Room<uint32_t> groups;
-    const size_t count = simd::Compact({present, rows.size()}, all.data(), rows.groups.data(),
-                                       kept.data(), groups.data());
-    if (count > 0) AddNumbers({kept.data(), count}, PlacedRows({groups.data(), count}));
     return true;
   }
 };
@@ -133,91 +92,19 @@ class IntegerSumTally final : public NumberTally<int64_t> {
     return !may_overflow_;
   }
 
-  void AddNumbers(simd::Integers numbers, const PlacedRows& rows) override {
+  bool AddNumbers(Columns columns, const PlacedRows& rows) override {
+    const simd::Integers numbers = columns[0];
     State* sums = states<State>();
     for (const Run run : rows.runs())
       AddTo(sums[run.group], simd::Sum(run.Of(numbers)), run.end - run.begin);
-    if (!rows.runs().empty()) return;
+    if (!rows.runs().empty()) return true;
     const uint32_t* groups = rows.groups.data();
 #pragma GCC unroll 4
     for (size_t row = 0; row < numbers.size(); ++row) AddTo(sums[groups[row]], numbers[row], 1);
+    return true;
   }
 
   bool may_overflow_ = false;
-};
-
-// Each group sums the slices of its terms (simd/slices.h), and its exact state gets those sums only
-// at the end, or when they are full.
-class FloatSumTally final : public NumberTally<double> {
- public:
-  using State = Powers<1>;
-
-  FloatSumTally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
-      : NumberTally(context, call, values), memory_(context) {}
-
-  void Clear() override {
-    Tally::Clear();
-    sliced_ = {};
-    terms_ = 0;
-  }
-
- private:
-  // With a larger share of misfits in a batch, the next may get other cuts.
-  static constexpr size_t kTermsPerMisfitMin = 16;
-
-  void AddNumbers(simd::Doubles terms, const PlacedRows& rows) override {
-    // A change of cuts touches every group, which as many terms must have paid for.
-    if (terms_ + terms.size() > simd::SlicedSum::kTermsMax ||
-        (fits_badly_ && terms_ >= sliced_.size() && simd::Cuts::For(terms) != cuts_)) {
-      Settle();
-    }
-    Extend();
-    if (terms_ == 0) cuts_ = simd::Cuts::For(terms);
-    terms_ += terms.size();
-    size_t misfits = 0;
-    for (const Run run : rows.runs())
-      misfits += simd::AddSlices(run.Of(terms), cuts_, sliced_[run.group]);
-    if (rows.runs().empty())
-      misfits = simd::AddSlices(terms, cuts_, rows.groups.data(), sliced_.data());
-    fits_badly_ = misfits * kTermsPerMisfitMin > terms.size();
-    if (misfits > 0) AddMisfits(terms, rows);
-  }
-
-  // Gives each group a sliced sum. None of those spans two lines of the cache.
-  void Extend() {
-    const size_t bytes = size() * sizeof(simd::SlicedSum);
-    if (memory_.size() <= size()) {
-      Settle();
-      memory_.assign(2 * (size() + 1), {});
-    }
-    void* start = memory_.data();
-    size_t room = memory_.size() * sizeof(simd::SlicedSum);
-    auto* first =
-        static_cast<simd::SlicedSum*>(std::align(sizeof(simd::SlicedSum), bytes, start, room));
-    std::uninitialized_fill(first + sliced_.size(), first + size(), simd::SlicedSum());
-    sliced_ = {first, size()};
-  }
-
-  [[gnu::flatten]] void AddMisfits(simd::Doubles terms, const PlacedRows& rows) {
-    Room<uint32_t> misfits;
-    for (const uint32_t row : std::span(misfits).first(ListMisfits(terms, cuts_, misfits.data())))
-      states<State>()[rows.groups[row]].Add(terms[row]);
-  }
-
-  [[gnu::flatten]] void Settle() override {
-    for (State* state = states<State>(); const simd::SlicedSum& sliced : sliced_) {
-      state->rows += sliced.terms();
-      state++->sum.AddSliced(sliced, cuts_);
-    }
-    sliced_ = {};
-    terms_ = 0;
-  }
-
-  simd::Cuts cuts_;
-  CountedVector<simd::SlicedSum> memory_;
-  std::span<simd::SlicedSum> sliced_;  // by group
-  size_t terms_ = 0;                   // in all of those
-  bool fits_badly_ = false;
 };
 
 // Of values that are stored as a `Stored`. As in the engine, a NaN is above every number, and the
@@ -266,7 +153,8 @@ class ExtremeTally final : public NumberTally<T> {
     return best;
   }
 
-  void AddNumbers(std::span<const T> numbers, const PlacedRows& rows) override {
+  bool AddNumbers(NumberTally<T>::Columns columns, const PlacedRows& rows) override {
+    const std::span<const T> numbers = columns[0];
     State* bests = this->template states<State>();
     for (const Run run : rows.runs()) {
       if (const std::optional<T> best = BestOf(run.Of(numbers))) {
@@ -275,10 +163,11 @@ class ExtremeTally final : public NumberTally<T> {
         for (const T number : run.Of(numbers)) Offer(bests[run.group], number);
       }
     }
-    if (!rows.runs().empty()) return;
+    if (!rows.runs().empty()) return true;
     const uint32_t* groups = rows.groups.data();
 #pragma GCC unroll 4
     for (size_t row = 0; row < numbers.size(); ++row) Offer(bests[groups[row]], numbers[row]);
+    return true;
   }
 };
 
@@ -291,8 +180,8 @@ class Maker {
   std::unique_ptr<Tally> Make() const {
     const std::string& name = function_.name;
     if (name == "count" || name == "count_star") return Make<CountTally>();
+    if (auto exact = MakeFloatTally(context_, call_, values_)) return exact;
     if (call_.arguments.size() != 1) return nullptr;
-    if (SumsFirstPowers(function_)) return Make<FloatSumTally>();
     const duck::LogicalType& type = call_.arguments[0]->return_type;
     if (!RowValues::HasNumbers(type)) return nullptr;
     if (name == "min") return Extreme<true>(type);

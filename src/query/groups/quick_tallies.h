@@ -1,4 +1,4 @@
-// Counts, sums, means, minima and maxima of numbers and times, with loops of our own.
+// Counts, sums, means, spreads, minima and maxima of numbers and times, with loops of our own.
 #pragma once
 
 #include <memory>

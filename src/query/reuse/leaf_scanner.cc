@@ -21,6 +21,7 @@ LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, con
     aggregates_.emplace(context, recipe);
     return;
   }
+  first_key_ = &tested_.Add(*recipe.groups[0]);
   for (const ExpressionPtr& key : recipe.groups) make_groups_.AddExpression(*key);
   for (const ExpressionPtr& input : recipe.inputs) make_inputs_.AddExpression(*input);
   groups_.Initialize(context, TypesOf(recipe.groups));
@@ -69,8 +70,9 @@ bool LeafScanner::Filter(duck::DataChunk& rows) {
 // Each step leaves fewer rows for the next, which costs more for each.
 void LeafScanner::Compete(duck::DataChunk& rows, TopRows& partial) {
   groups_.Reset();
+  tested_.Open(rows);
+  groups_.data[0].Reference(tested_.VectorOf(*first_key_));
   make_groups_.SetChunk(rows);
-  make_groups_.ExecuteExpression(0, groups_.data[0]);
   duck::SelectionVector entrants(rows.size());
   const duck::idx_t count = partial.MayEnter(groups_.data[0], rows.size(), entrants);
   if (count == 0) return;

@@ -39,6 +39,7 @@ class LeafScanner {
   std::vector<RowValues::Node*> filters_;
   std::optional<Accumulator> aggregates_;
   // For a top-N.
+  RowValues::Node* first_key_ = nullptr;
   duck::ExpressionExecutor make_groups_;
   duck::ExpressionExecutor make_inputs_;
   duck::DataChunk groups_;

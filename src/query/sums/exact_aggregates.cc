@@ -16,31 +16,6 @@ namespace {
 using duck::LogicalType;
 using Answer = std::optional<double>;
 
-struct Pairs : Powers<0> {
-  using Input = std::array<double, 2>;
-  static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
-    ForEachValue<double, double>(arguments, count, [&](size_t row, double first, double second) {
-      visit(row, Input{first, second});
-    });
-  }
-  void Add(const Input& pair) {
-    ++rows;
-    y.Add(pair[0]);
-    x.Add(pair[1]);
-    products.Add(pair);
-  }
-  void Merge(const Pairs& other) {
-    rows += other.rows;
-    y.Merge(other.y);
-    x.Merge(other.x);
-    products.Merge(other.products);
-  }
-
-  Powers<2> y;
-  Powers<2> x;
-  ExactSum<2> products;
-};
-
 // A product is the sum of its factors' logarithms, of which it keeps 11 bits more than a double
 // has.
 struct Factors : OfDoubles {
@@ -225,7 +200,7 @@ duck::AggregateFunction Make() {
   }(kFormula);
 }
 
-const duck::AggregateFunction* ExactFormOf(const duck::Expression& call) {
+const duck::AggregateFunction* ExactFormOf(const duck::AggregateFunction& function) {
   // clang-format off
   static const std::map<std::string_view, duck::AggregateFunction> kForms = {
       {"sum", Make<Sum>()}, {"fsum", Make<Sum>()}, {"kahan_sum", Make<Sum>()},
@@ -243,15 +218,19 @@ const duck::AggregateFunction* ExactFormOf(const duck::Expression& call) {
       {"regr_sxx", Make<SquaresOfX>()}, {"regr_syy", Make<SquaresOfY>()},
       {"regr_sxy", Make<ProductsOfBoth>()}};
   // clang-format on
+  const auto form = kForms.find(function.name);
+  const bool fits = form != kForms.end() && form->second.arguments == function.arguments;
+  return fits ? &form->second : nullptr;
+}
+
+const duck::AggregateFunction* ExactFormOf(const duck::Expression& call) {
   const duck::AggregateFunction* function = nullptr;
   if (call.GetExpressionClass() == duck::ExpressionClass::BOUND_AGGREGATE) {
     function = &call.Cast<duck::BoundAggregateExpression>().function;
   } else if (call.GetExpressionClass() == duck::ExpressionClass::BOUND_WINDOW) {
     function = call.Cast<duck::BoundWindowExpression>().aggregate.get();
   }
-  const auto form = function != nullptr ? kForms.find(function->name) : kForms.end();
-  const bool fits = form != kForms.end() && form->second.arguments == function->arguments;
-  return fits ? &form->second : nullptr;
+  return function != nullptr ? ExactFormOf(*function) : nullptr;
 }
 
 size_t ExactStateBytes(const duck::Expression& call) {
@@ -278,9 +257,22 @@ size_t LeastStateWithoutRoom(const duck::LogicalOperator& op) {
 
 bool AddsUpFloats(const duck::Expression& call) { return ExactFormOf(call) != nullptr; }
 
-bool SumsFirstPowers(const duck::AggregateFunction& function) {
-  static const std::array kUpdates = {Make<Sum>().update, Make<Mean>().update};
-  return std::ranges::find(kUpdates, function.update) != kUpdates.end();
+ExactState StateOfExactForm(const duck::AggregateFunction& function) {
+  const duck::AggregateFunction* form = ExactFormOf(function);
+  if (form == nullptr || form->update != function.update) return ExactState::kOther;
+  switch (function.state_size(function)) {
+    case sizeof(Powers<1>):
+      return ExactState::kFirstPowers;
+    case sizeof(Powers<2>):
+      return ExactState::kSecondPowers;
+    case sizeof(Pairs):
+      return ExactState::kPairs;
+    case sizeof(Powers<3>):  // The compiler refuses two cases of one size.
+    case sizeof(Powers<4>):
+    case sizeof(Factors):
+    default:
+      return ExactState::kOther;
+  }
 }
 
 bool WillRoundOnce(const duck::Expression& call) {

@@ -102,6 +102,20 @@ class ExactSum {
     }
   }
 
+  // These two together leave the state that Add() of some products would. `parts` is the sum of
+  // halves of those (simd/products.h), which lie in two words.
+  void AddParts(const ExactSum<1>& parts)
+    requires(kFactors == 2)
+  {
+    constexpr int kWordsAbove = (simd::kScaleStart + 2) / 64;
+    if (parts.top_ <= 1) return;  // All are 0.
+    Reach(parts.top_ + kWordsAbove);
+    const auto lower = static_cast<size_t>(top_ - parts.top_ - kWordsAbove);
+    for (size_t i = lower; i < std::min(lower + 2, counters_.size()); ++i)
+      counters_[i].value += parts.counters_[i - lower].value;
+  }
+  void ReachTermAt(unsigned place) { Reach(static_cast<int>((place / 64) + kFactors)); }
+
   void Merge(const ExactSum& other) {
     Reach(other.top_);
     const auto lower = static_cast<size_t>(top_ - other.top_);
@@ -135,6 +149,9 @@ class ExactSum {
   }
 
  private:
+  template <size_t>
+  friend class ExactSum;
+
   using Signed = boost::int128_type;
   using Unsigned = boost::uint128_type;
   struct [[gnu::packed]] Counter {

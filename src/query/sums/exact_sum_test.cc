@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "query/simd/products.h"
+
 namespace lacuna::query {
 namespace {
 
@@ -29,7 +31,8 @@ std::vector<double> MakeTerms(std::mt19937_64& random) {
   return terms;
 }
 
-std::string BytesOf(const ExactSum<1>& sum) {
+template <size_t kFactors>
+std::string BytesOf(const ExactSum<kFactors>& sum) {
   return {reinterpret_cast<const char*>(&sum), sizeof sum};
 }
 
@@ -72,6 +75,35 @@ TEST(ExactSum, SoDoSlicesByGroupWithCutsThatWereMadeForOtherTerms) {
       ASSERT_EQ(BytesOf(sums[group]), BytesOf(by_terms[group])) << trial;
     }
   }
+}
+
+TEST(ExactSum, SoDoTheHalvesOfProducts) {
+  std::mt19937_64 random(3);
+  int compared = 0;
+  for (int trial = 0; trial < 10'000; ++trial) {
+    std::vector<double> one = MakeTerms(random);
+    const std::vector<double> other = trial % 2 == 0 ? one : MakeTerms(random);
+    one.resize(std::min(one.size(), other.size()));
+    if (!simd::AreModerate(one) || !simd::AreModerate(other)) continue;
+    std::vector<double> highs(one.size());
+    std::vector<double> lows(one.size());
+    std::vector<uint32_t> places(one.size());
+    simd::SplitProducts(one, other.data(), highs.data(), lows.data(), places.data());
+    ExactSum<2> by_terms;
+    ExactSum<2> by_halves;
+    for (size_t i = 0; i < one.size(); ++i) {
+      by_terms.Add({one[i], other[i]});
+      for (const double half : {highs[i], lows[i]}) {
+        ExactSum<1> part;
+        part.Add({half});
+        by_halves.AddParts(part);
+      }
+    }
+    if (!one.empty()) by_halves.ReachTermAt(simd::Largest(places));
+    ASSERT_EQ(BytesOf(by_halves), BytesOf(by_terms)) << trial;
+    ++compared;
+  }
+  EXPECT_GT(compared, 3000);
 }
 
 TEST(ExactSum, TheMostTermsOfTheLargestSizeFitASlicedSum) {

@@ -1,4 +1,4 @@
-// The states of the exact aggregates of one column of doubles.
+// The states of the exact aggregates of doubles.
 #pragma once
 
 #include <array>
@@ -41,7 +41,33 @@ struct Powers<0> : OfDoubles {
   void Merge(const Powers& other) { rows += other.rows; }
 };
 
-// Whether it is the exact sum or mean of doubles, whose state is a Powers<1>.
-bool SumsFirstPowers(const duck::AggregateFunction& function);
+struct Pairs : Powers<0> {
+  using Input = std::array<double, 2>;
+  static void ReadAll(std::span<duck::Vector> arguments, size_t count, const auto& visit) {
+    ForEachValue<double, double>(arguments, count, [&](size_t row, double first, double second) {
+      visit(row, Input{first, second});
+    });
+  }
+  void Add(const Input& pair) {
+    ++rows;
+    y.Add(pair[0]);
+    x.Add(pair[1]);
+    products.Add(pair);
+  }
+  void Merge(const Pairs& other) {
+    rows += other.rows;
+    y.Merge(other.y);
+    x.Merge(other.x);
+    products.Merge(other.products);
+  }
+
+  Powers<2> y;
+  Powers<2> x;
+  ExactSum<2> products;
+};
+
+enum class ExactState : uint8_t { kOther, kFirstPowers, kSecondPowers, kPairs };
+// kOther too for a function that is not an exact form (exact_aggregates.h).
+ExactState StateOfExactForm(const duck::AggregateFunction& function);
 
 }  // namespace lacuna::query

@@ -73,7 +73,9 @@ def aggregate(draw):
         end.format(value) + " + 0",
         end.format(draw.choice(ORDERED[:-1])),
         f"count({draw.choice(['*', 'name', *ORDERED])})",
-        draw.choice(["stddev(price)", "corr(bid, size)", "bool_or(flag)", "arg_max(lot, id)"]),
+        f"{draw.choice(['stddev', 'var_pop'])}({value})",
+        f"{draw.choice(['corr', 'covar_samp', 'regr_intercept'])}({value}, {number(draw, 1)})",
+        draw.choice(["skewness(price)", "bool_or(flag)", "arg_max(lot, id)"]),
     ]
     call = draw.choice(forms)
     if draw.random() < 0.2:
