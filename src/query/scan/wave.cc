@@ -27,6 +27,14 @@ auto StoredIn(std::span<RowGroup> row_groups) {
          std::views::join;
 }
 
+uint64_t BytesOf(std::span<const format::FileChunks> needs) {
+  uint64_t bytes = 0;
+  for (const format::FileChunks& file : needs) {
+    for (const uint32_t chunk : file.chunks) bytes += file.footer->chunk_range(chunk).length;
+  }
+  return bytes;
+}
+
 ScanSize Scaled(ScanSize size, double factor) {
   size.bytes_needed = static_cast<uint64_t>(static_cast<double>(size.bytes_needed) * factor);
   size.bytes_missing = static_cast<uint64_t>(static_cast<double>(size.bytes_missing) * factor);
@@ -47,11 +55,7 @@ class SizeCheck {
     const bool held = needs.empty() || query_.Take(query_.source().MissingBytes(needs)) == 0;
     if (!held) needs = ListLeastNeeds(context_, shape_, row_groups);
     if (needs.empty()) return;
-    for (const format::FileChunks& file : needs) {
-      for (const uint32_t chunk : file.chunks) {
-        size_.bytes_needed += file.footer->chunk_range(chunk).length;
-      }
-    }
+    size_.bytes_needed += BytesOf(needs);
     if (!held) size_.bytes_missing += query_.Take(query_.source().MissingBytes(needs));
     for (const RowGroup& row_group : StoredIn(row_groups))
       rows_ += row_group.file ? row_group.rows : 0;
@@ -71,12 +75,21 @@ class SizeCheck {
     return size_.bytes_needed > 0 && query_.source().CheckSize(most).ok();
   }
 
+  // The same for all that these and earlier such row groups could need, if none of it is held.
+  bool IsFarAtMost(std::span<RowGroup> row_groups, double growth) {
+    bytes_at_most_ += BytesOf(ListNeeds(shape_, row_groups));
+    const ScanSize most{size_.table, bytes_at_most_, bytes_at_most_};
+    return bytes_at_most_ > 0 &&
+           query_.source().CheckSize(Scaled(most, growth * kEstimateMargin)).ok();
+  }
+
  private:
   duck::ClientContext& context_;
   QueryState& query_;
   const ScanShape& shape_;
   ScanSize size_;
   uint64_t rows_ = 0;
+  uint64_t bytes_at_most_ = 0;
 };
 
 }  // namespace
@@ -171,14 +184,19 @@ std::optional<std::vector<RowGroup>> ListRowGroups(duck::ClientContext& context,
   if (walk.done()) return all;
 
   SizeCheck check(context, shape);
-  check.Add(*all, walk.CertainRows());
+  // While a scan would pass even with nothing held or ruled out, nobody need find out what is.
+  bool is_far = check.IsFarAtMost(*all, walk.GrowthOfFiles());
+  if (!is_far) check.Add(*all, walk.CertainRows());
   while (!walk.done()) {
     if (walk.footer_bytes_loaded() > footer_bytes_max) all.reset();
-    if (!all && check.IsFarFromLimits(walk.GrowthOfFiles())) break;
+    if (!all && (is_far || check.IsFarFromLimits(walk.GrowthOfFiles()))) break;
     step_bytes = std::min(2 * step_bytes, footer_bytes_max / 4);
     auto batch = walk.Next({.footer_bytes = step_bytes}).row_groups;
-    check.Add(batch, walk.CertainRows());
+    const bool was_far = is_far;
+    is_far = was_far && check.IsFarAtMost(batch, walk.GrowthOfFiles());
+    if (!was_far) check.Add(batch, walk.CertainRows());
     if (all) std::ranges::move(batch, std::back_inserter(*all));
+    if (was_far && !is_far) check.Add(*all, walk.CertainRows());
   }
   return all;
 }
