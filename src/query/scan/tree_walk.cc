@@ -16,6 +16,11 @@ namespace {
 
 // Bounds the pages that one step opens, and so the size of the queue.
 constexpr uint64_t kFilesOpenedMax = 8192;
+// With this many files ready, a step does not wait for more pages.
+constexpr uint64_t kFilesOfStepMin = kFilesOpenedMax / 2;
+// Pages with more files than the first below them are opened as far ahead as the second.
+constexpr uint64_t kFilesOfLowPageMax = 64;
+constexpr uint64_t kFilesAheadMax = 8 * kFilesOpenedMax;
 // An amount with more row groups than this has no limit.
 constexpr uint64_t kWholeTableRowGroups = uint64_t{1} << 62;
 // The footers that are fetched ahead take this part of what a scan may keep.
@@ -430,6 +435,7 @@ void TreeWalk::OpenFront(const Amount& amount) {
   uint64_t file_count = 0;
   for (auto item = queue_.begin(); item != queue_.end(); ++item) {
     const auto& node = item->second.node;
+    if (item->second.is_subtree() && subtrees.empty() && files.size() >= kFilesOfStepMin) break;
     seen.rows += item->second.row_group.rows;
     seen.row_groups += node ? node->row_groups() : 1;
     if (node) {
@@ -458,7 +464,8 @@ void TreeWalk::OpenFront(const Amount& amount) {
   OpenFiles(std::move(items));
 }
 
-// Opens the pages of the step after this one, while this one's footers are on their way.
+// Opens the pages of the step after this one, while this one's footers are on their way. The few
+// pages above those are opened much further ahead, so that most steps wait for only one level.
 void TreeWalk::AnnounceNext() {
   const uint64_t bytes_max = query_.options().scan_footer_bytes_max / kPartsOfFootersAhead;
   while (true) {
@@ -466,15 +473,22 @@ void TreeWalk::AnnounceNext() {
     std::vector<Item*> files;
     uint64_t file_count = 0;
     uint64_t bytes = 0;
-    for (auto item = queue_.begin();
-         item != queue_.end() && file_count < kFilesOpenedMax && bytes < bytes_max; ++item) {
-      if (!item->second.node) continue;
-      item->second.is_file() ? files.push_back(&item->second) : subtrees.push_back(item);
-      file_count += item->second.node->files();
+    for (auto item = queue_.begin(); item != queue_.end() && file_count < kFilesAheadMax; ++item) {
+      const auto& node = item->second.node;
+      if (!node) continue;
+      const bool is_next = file_count < kFilesOpenedMax && bytes < bytes_max;
+      if (item->second.is_file()) {
+        if (is_next) files.push_back(&item->second);
+      } else if (node->files() > kFilesOfLowPageMax ||
+                 (is_next && files.size() < kFilesOfStepMin)) {
+        subtrees.push_back(item);
+      }
+      file_count += node->files();
       bytes += FooterBytes(item->second);
     }
     if (subtrees.empty()) return Announce(files);
     std::vector<Item> opened;
+    opened.reserve(subtrees.size());
     for (const auto& item : subtrees) opened.push_back(std::move(queue_.extract(item).mapped()));
     OpenSubtrees(opened);
   }
