@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,10 +33,10 @@ class LeafScanner {
   bool Filter(duck::DataChunk& rows);
   void Compete(duck::DataChunk& rows, TopRows& partial);
 
-  duck::ClientContext& context_;
   const Recipe& recipe_;
   RowGroupReader reader_;
-  std::vector<std::unique_ptr<duck::ExpressionExecutor>> filters_;
+  RowValues tested_;
+  std::vector<RowValues::Node*> filters_;
   std::optional<Accumulator> aggregates_;
   // For a top-N.
   duck::ExpressionExecutor make_groups_;
