@@ -16,6 +16,8 @@
 namespace lacuna::query {
 namespace {
 
+// Listing fewer takes about as long as finding and making their claims.
+constexpr uint64_t kClaimedRowGroupsMin = 64;
 // An outline is longer only where the row groups are all alike.
 constexpr size_t kOutlineStripsMax = 1024;
 // Of the files that a scan opens, so many at each end get claims of their own. That is where the
@@ -173,6 +175,7 @@ std::unique_ptr<ClaimedScan> ClaimedScan::For(duck::ClientContext& context, cons
                                               Trust trust) {
   // The pages of a version's new rows are made up for one query.
   if (QueryState::Of(context).reuse == nullptr || shape.unused_rows > 0 ||
+      shape.table->root->tree.summary.row_groups < kClaimedRowGroupsMin ||
       shape.table->name.starts_with(kAddedSince) || !RowGroupKeys::For(shape)) {
     return nullptr;
   }
@@ -311,6 +314,7 @@ bool ClaimedScan::Settle(const MergeTree& tree, std::span<const RowGroup> listed
     }
   }
   if (!claims.relied_on.empty() && !query_.reuse->RelyOn(claims.relied_on, covered)) return false;
+  if (covered.row_groups + listed.size() < kClaimedRowGroupsMin) return true;
   KeyWriter series;
   series.Add(KeyPart::kColumn, columns_.view());
   for (const Digest& test : tests_) series.Add(KeyPart::kScanFilter, test.view());

@@ -23,7 +23,8 @@ class ClaimedScan {
   // kNone opens every page, and can still make claims.
   enum class Trust : uint8_t { kClaims, kNone };
 
-  // Null if there is no store, or the scan's row groups may depend on more than the table's pages.
+  // Null if there is no store, if the table is small, or if the scan's row groups may depend on
+  // more than the table's pages.
   static std::unique_ptr<ClaimedScan> For(duck::ClientContext& context, const ScanShape& shape,
                                           Trust trust);
   ClaimedScan(const ClaimedScan&) = delete;
