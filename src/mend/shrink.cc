@@ -12,6 +12,7 @@
 #include "base/hash.h"
 #include "format/parquet/chunk_ranges.h"
 #include "mend/costs.h"
+#include "mend/sorted_dictionary.h"
 
 namespace lacuna::mend {
 namespace {
@@ -223,6 +224,25 @@ std::multimap<uint64_t, Form> FormsFor(const Survey& chunk, const Transcoder<Typ
   return forms;
 }
 
+// A sample can't tell what a large dictionary would save, so this is tried where no other form is.
+// Most of its gain is not in costs.h: a host no longer decodes, checks and hashes the repeats. So
+// it is enough that it drops an eighth of the text, and costs no more otherwise.
+std::optional<EncodedChunk> ShrinkManyTexts(const Input& input, int row_group, int leaf,
+                                            const Survey& chunk) {
+  const auto sorted = SortedDictionary::Of(input, row_group, leaf, chunk.cells);
+  if (!sorted) return std::nullopt;
+  // zstd leaves a quarter fewer bytes, but takes longer to decode than those take to fetch.
+  for (const auto codec : {arrow::Compression::SNAPPY, arrow::Compression::ZSTD}) {
+    EncodedChunk encoded = sorted->Encode(codec, kPageRows);
+    const Survey after{TotalsOf(format::ByteSource::Of(encoded.bytes)), encoded.bytes.size(),
+                       chunk.cells, codec, chunk.type};
+    if (after.pages.uncompressed_bytes > chunk.pages.uncompressed_bytes / 8 * 7) break;
+    if (after.bytes <= chunk.bytes && after.picos() <= chunk.picos() && after.IsSettled())
+      return encoded;
+  }
+  return std::nullopt;
+}
+
 template <typename Type>
 std::optional<EncodedChunk> ShrinkAs(const Input& input, int row_group, int leaf,
                                      const Survey& chunk) {
@@ -235,6 +255,8 @@ std::optional<EncodedChunk> ShrinkAs(const Input& input, int row_group, int leaf
     const Survey after = Transcoder<Type>::SurveyOf(*encoded, form, chunk.cells);
     if (chunk.IsBeatenBy(after) && after.HasRepeats() && after.IsSettled()) return encoded;
   }
+  if (chunk.type == parquet::Type::BYTE_ARRAY)
+    return ShrinkManyTexts(input, row_group, leaf, chunk);
   return std::nullopt;
 }
 

@@ -16,8 +16,9 @@ inline constexpr uint64_t kShrinkBytesMin = uint64_t{16} << 10;
 inline constexpr uint64_t kShrinkBytesMax = uint64_t{64} << 20;
 
 // The same levels and values in no more bytes, and in a form that saves a host a fifth of its time
-// by costs.h, and 6 ns a cell; or nothing. `bytes` are the chunk's. The result depends only on the
-// chunk, and is itself left alone. Throws Failure, and what Arrow throws.
+// by costs.h, and 6 ns a cell, or that spares it the repeats of much text; or nothing. `bytes` are
+// the chunk's. The result depends only on the chunk, and is itself left alone. Throws Failure, and
+// what Arrow throws.
 std::optional<EncodedChunk> Shrink(const Input& input, int row_group, int leaf,
                                    const format::ByteSource& bytes);
 

@@ -2,8 +2,10 @@
 
 #include <array>
 #include <bit>
+#include <boost/integer.hpp>
 #include <cstring>
 #include <format>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -11,6 +13,7 @@
 #include "duckdb/function/create_sort_key.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/kernels/dense_values.h"
 #include "query/order/kept_text.h"
 #include "query/order/ordinals.h"
 #include "query/types/bound_values.h"
@@ -87,26 +90,48 @@ void KeepText(duck::string_t text, duck::ArenaAllocator& arena, Best& best) {
       KeptText(text, std::bit_cast<duck::string_t>(best.value), arena));
 }
 
-// Update for the usual rows: flat, without nulls, and with values that are not text.
-template <size_t kWidth>
-void UpdatePlainly(std::span<Best* const> states, duck::const_data_ptr_t values,
-                   const int64_t* ordinals, const int64_t* places, bool last_tie) {
+// Update for the usual rows: without nulls, and with values that are not text. Whether a row wins
+// is hard to guess where groups are small, so only a tie takes a branch.
+template <typename Bits>
+void UpdatePlainly(std::span<Best* const> states, const Bits* values, const int64_t* ordinals,
+                   const int64_t* places, bool last_tie) {
   for (size_t row = 0; row < states.size(); ++row) {
     Best& best = *states[row];
+    const int64_t ordinal = ordinals[row];
     const int64_t place = places != nullptr ? places[row] : 0;
-    const auto rank = [last_tie](int64_t ordinal, int64_t at) {
-      return (format::Int128{ordinal} << 64) +
-             static_cast<uint64_t>((last_tie ? at : ~at) ^ INT64_MIN);
-    };
-    const auto own = rank(ordinals[row], place);
-    const auto other = rank(best.ordinal, best.place);
-    if (best.tier == kValue ? (last_tie ? own < other : own <= other) : best.tier > kValue)
+    int64_t wins = -int64_t{int{best.tier < kValue} | int{ordinal > best.ordinal}};
+    if (best.tier > kValue) [[unlikely]]
       continue;
-    best.ordinal = ordinals[row];
-    best.place = place;
+    if (ordinal == best.ordinal) [[unlikely]]
+      wins |= -int64_t{last_tie ? place >= best.place : place < best.place};
+    const auto choose = [wins]<typename T>(T& kept, T own) {
+      kept = static_cast<T>(kept ^ ((kept ^ own) & static_cast<T>(wins)));
+    };
+    Bits value{};
+    std::memcpy(&value, best.value.data(), sizeof value);
+    choose(value, values[row]);
+    std::memcpy(best.value.data(), &value, sizeof value);
+    choose(best.ordinal, ordinal);
+    choose(best.place, place);
+    best.is_null &= wins == 0;
     best.tier = kValue;
-    best.is_null = false;
-    std::memcpy(best.value.data(), values + (row * kWidth), kWidth);
+  }
+}
+
+// Returns false, and does nothing, if a value or a place is null.
+template <size_t kWidth>
+bool TryPlainly(std::span<duck::Vector> arguments, std::span<Best* const> states,
+                const int64_t* ordinals, bool last_tie) {
+  if constexpr (kWidth > sizeof(uint64_t)) {
+    return false;
+  } else {
+    const DenseValues<typename boost::uint_t<kWidth * 8>::exact> values(arguments[0],
+                                                                        states.size());
+    std::optional<DenseValues<int64_t>> places;
+    if (arguments.size() == kUsualArguments) places.emplace(arguments.back(), states.size());
+    if (values.has_nulls() || (places && places->has_nulls())) return false;
+    UpdatePlainly(states, values.data(), ordinals, places ? places->data() : nullptr, last_tie);
+    return true;
   }
 }
 
@@ -126,16 +151,11 @@ void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t arg
   state_vector.ToUnifiedFormat(count, states);
   std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals;  // NOLINT(*-member-init): filled next
   ToOrdinals(keys, arguments[1].GetType(), count, rule.least, ordinals.data());
-  const auto is_plain = [](const duck::UnifiedVectorFormat& one) {
-    return one.data == nullptr || (one.validity.AllValid() && !one.sel->IsSet());
-  };
-  if (!rule.is_text && further.empty() && keys.validity.AllValid() && values.validity.AllValid() &&
-      is_plain(places) && is_plain(states)) {
-    duck::Vector flat(arguments[0]);
-    flat.Flatten(count);
-    return UpdatePlainly<kWidth>({reinterpret_cast<Best* const*>(states.data), count},
-                                 flat.GetData(), ordinals.data(),
-                                 reinterpret_cast<const int64_t*>(places.data), rule.last_tie);
+  if (further.empty() && keys.validity.AllValid() && !states.sel->IsSet() &&
+      TryPlainly<kWidth>({arguments, argument_count},
+                         {reinterpret_cast<Best* const*>(states.data), count}, ordinals.data(),
+                         rule.last_tie)) {
+    return;
   }
   for (idx_t row = 0; row < count; ++row) {
     Best& best = *reinterpret_cast<Best* const*>(states.data)[states.sel->get_index(row)];

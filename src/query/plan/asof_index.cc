@@ -31,6 +31,27 @@ bool IsEarlier(AsofIndex::Ties ties, const AsofRows::Block& one, uint32_t one_ro
              : OrderOf<int64_t>(one, one_row) < OrderOf<int64_t>(other, other_row);
 }
 
+// Where a table is sorted by key, the block in which a key starts is dealt out by the time of the
+// key before. So a key's entries are a few runs, which are far quicker to merge than to sort.
+void SortRuns(std::span<AsofIndex::Entry> entries, const auto& before) {
+  constexpr size_t kRunEntriesMin = 16;
+  constexpr size_t kMergedEntriesMax = size_t{1}
+                                       << 20;  // A merge takes memory that is not counted.
+  std::vector<std::span<AsofIndex::Entry>::iterator> starts = {entries.begin()};
+  while (starts.back() != entries.end()) {
+    if (starts.size() > 1 && (entries.size() > kMergedEntriesMax ||
+                              starts.size() > 2 + (entries.size() / kRunEntriesMin)))
+      return std::sort(entries.begin(), entries.end(), before);
+    starts.push_back(std::is_sorted_until(starts.back(), entries.end(), before));
+  }
+  const size_t runs = starts.size() - 1;
+  for (size_t width = 1; width < runs; width *= 2) {
+    for (size_t run = 0; run + width < runs; run += 2 * width)
+      std::inplace_merge(starts[run], starts[run + width],
+                         starts[std::min(run + (2 * width), runs)], before);
+  }
+}
+
 }  // namespace
 
 template <typename T>
@@ -155,7 +176,7 @@ void AsofIndex::Sort(duck::DatabaseInstance& database) {
       const std::span<Entry> entries = EntriesOf(key);
       const auto before = [this](const Entry& a, const Entry& b) { return ComesBefore(a, b); };
       if (ties_.reversed) std::ranges::reverse(entries);
-      if (!std::ranges::is_sorted(entries, before)) std::ranges::sort(entries, before);
+      SortRuns(entries, before);
     }
   });
 }

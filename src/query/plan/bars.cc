@@ -9,12 +9,11 @@
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/planner/expression/list.hpp"
 #include "duckdb/planner/operator/list.hpp"
-#include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "query/plan/memory_steps.h"
+#include "query/plan/substitute.h"
 #include "query/prune/key_set.h"
 #include "query/series/bar_table.h"
-#include "query/series/folds.h"
-#include "query/sums/fold_aggregate.h"
+#include "query/shared_groups/min_max.h"
 #include "query/types/bound_values.h"
 
 namespace lacuna::query {
@@ -119,23 +118,10 @@ class PhysicalBars : public duck::PhysicalOperator {
   const std::function<void()> decline_;  // null if the answer may have begun
 };
 
-// The engine's own extremes of doubles make two calls for each row, and branch on its value.
-template <typename Fold>
-void UseFold(BoundAggregateExpression& call, std::string_view name) {
-  if (call.function.name != name || call.return_type != duck::LogicalType::DOUBLE) return;
-  using FoldOf = decltype([](const duck::AggregateInputData&) { return Fold(); });
-  call.function = FoldAggregate<Fold, FoldOf>::Make({duck::LogicalType::DOUBLE});
-}
-
-// Stands above an aggregate, so that DuckDB resolves its columns as usual.
-class LogicalBars : public duck::LogicalExtensionOperator {
+class LogicalBars : public Substitute {
  public:
   LogicalBars(size_t bucket, std::function<void()> decline)
       : bucket_(bucket), decline_(std::move(decline)) {}
-
-  duck::vector<duck::ColumnBinding> GetColumnBindings() override {
-    return children[0]->GetColumnBindings();
-  }
 
   duck::PhysicalOperator& CreatePlan(duck::ClientContext& /*context*/,
                                      duck::PhysicalPlanGenerator& planner) override {
@@ -151,8 +137,7 @@ class LogicalBars : public duck::LogicalExtensionOperator {
           {duck::unique_ptr_cast<duck::Expression, BoundAggregateExpression>(std::move(expression)),
            spec.values.size(), spec.bar_bytes});
       BoundAggregateExpression& call = *spec.calls.back().aggregate;
-      UseFold<ExtremeFold<double, duck::LessThan>>(call, "min");
-      UseFold<ExtremeFold<double, duck::GreaterThan>>(call, "max");
+      UseQuickMinMax(call);
       for (const ExpressionPtr& argument : call.children) spec.values.push_back(argument->Copy());
       if (call.filter) spec.values.push_back(call.filter->Copy());
       spec.bar_bytes += duck::AlignValue(call.function.state_size(call.function));
@@ -162,9 +147,6 @@ class LogicalBars : public duck::LogicalExtensionOperator {
     bars.children.push_back(input);
     return bars;
   }
-
- protected:
-  void ResolveTypes() override { types = children[0]->types; }
 
  private:
   const size_t bucket_;
@@ -208,14 +190,12 @@ void Replace(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& pl
       !std::ranges::all_of(op.groups, [](auto& group) { return IsOrdered(group->return_type); })) {
     return;
   }
-  if (HasTakenStep(context, MemoryStep::kUseEnginesGroups)) return;
-  auto bars = duck::make_uniq<LogicalBars>(
-      bucket - op.groups.begin(), before_answer == BeforeAnswer::kNone
-                                      ? nullptr
-                                      : WayToDecline(context, MemoryStep::kUseEnginesGroups));
-  bars->SetEstimatedCardinality(op.EstimateCardinality(context));
-  bars->children.push_back(std::move(plan));
-  plan = std::move(bars);
+  if (HasTakenStep(context, MemoryStep::kLeaveBars)) return;
+  auto bars = duck::make_uniq<LogicalBars>(bucket - op.groups.begin(),
+                                           before_answer == BeforeAnswer::kNone
+                                               ? nullptr
+                                               : WayToDecline(context, MemoryStep::kLeaveBars));
+  Substitute::Put(context, std::move(bars), plan);
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 //
 // A tick is mostly in the same bar as the last tick of its key, whichever way its table is sorted.
 // So unlike the engine's operator, this one looks a group up only when a key's bucket goes back. It
-// can't spill, and leaves very many scattered keys to the engine.
+// can't spill, and leaves very many scattered keys to shared_groups/operator.h.
 #pragma once
 
 #include "duckdb/planner/logical_operator.hpp"

@@ -8,6 +8,7 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
+#include "query/kernels/kernels.h"
 #include "query/plan/aggregate_order.h"
 #include "query/plan/asof_limit.h"
 #include "query/plan/asof_ties.h"
@@ -38,6 +39,7 @@
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 #include "query/series/nan_quantiles.h"
+#include "query/shared_groups/operator.h"
 #include "query/sums/exact_aggregates.h"
 #include "query/types/row_lists.h"
 
@@ -236,11 +238,14 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     RoundAggregatesOnce(*plan);
     GatherWeightedAggregates(input.context, *plan);
     ShowKeysOfExtremes(*plan);
+    UseQuickBodies(input.context, *plan);
     PlanFills(input, plan);
     CompareTiesInExtremes(input.context, *plan);
     PlanLargeTops(input.optimizer.binder, plan);
     PlanOrderedOperators(input.context, plan);
     PlanBars(input.context, plan);
+    PlanSharedGroups(input.context, plan);
+    UseQuickComparisons(*plan);
   };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

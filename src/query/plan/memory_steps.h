@@ -16,6 +16,7 @@ enum class MemoryStep : uint8_t {
   kReorderScansForWindows,
   kSortForLargeTops,
   kUseEnginesSorts,
+  kLeaveBars,
   kUseEnginesGroups,
   // Only after the engine has been told to spill all it can, since it may fail once it has begun to
   // answer.

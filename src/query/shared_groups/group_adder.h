@@ -1,0 +1,74 @@
+// Takes one thread's rows into the tables that all threads share.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "duckdb/execution/expression_executor.hpp"
+#include "duckdb/storage/arena_allocator.hpp"
+#include "query/shared_groups/distinct_counts.h"
+#include "query/shared_groups/local_groups.h"
+#include "query/shared_groups/quantiles.h"
+#include "query/shared_groups/shared_table.h"
+#include "query/shared_groups/spec.h"
+
+namespace lacuna::query {
+
+struct SharedGroups {
+  SharedGroups(duck::Allocator& memory, const GroupSpec& spec);
+
+  duck::Allocator& allocator;
+  SharedTable table;
+  std::deque<DistinctValues> distinct;  // as in the spec
+};
+
+class GroupAdder {
+ public:
+  // What states point to stays in `arena`, which must outlive `shared`'s use. It merges before it
+  // holds much over `bytes_max`. `decline` throws.
+  GroupAdder(duck::ClientContext& context, const GroupSpec& spec, SharedGroups& shared,
+             duck::ArenaAllocator& arena, size_t bytes_max, std::function<void()> decline);
+
+  void Add(duck::DataChunk& rows);
+  // For an aggregate without keys, which has its one group even if no row comes.
+  void AddOnlyGroup();
+  // Merges what it holds.
+  void Flush();
+
+ private:
+  void CheckZeros(duck::Vector& key, size_t count) const;
+  // Those that pass the state's filter, and with `skips_nulls` have a value.
+  std::span<const duck::sel_t> RowsFor(const GroupSpec::State& state, bool skips_nulls);
+  void Update(const GroupSpec::State& state);
+  void Combine(std::span<Record*> sources, std::span<Record*> targets);
+  bool IsFull() const;
+
+  const GroupSpec& spec_;
+  SharedGroups& shared_;
+  duck::ArenaAllocator& arena_;
+  const size_t bytes_max_;
+  const std::function<void()> decline_;
+  duck::ExpressionExecutor executor_;
+  duck::DataChunk values_;
+  LocalGroups groups_;
+  std::deque<DistinctCounter> counters_;
+  std::deque<ValueCollector> collectors_;
+
+  std::array<Record*, STANDARD_VECTOR_SIZE> records_{};  // of the present rows
+  duck::SelectionVector rows_{STANDARD_VECTOR_SIZE};
+  duck::Vector sources_{duck::LogicalType::POINTER};
+  duck::Vector targets_{duck::LogicalType::POINTER};
+};
+
+// Points each of the vector's rows at a state of the record in the same place.
+inline duck::Vector& PointAtStates(std::span<Record* const> records, size_t offset,
+                                   duck::Vector& states) {
+  auto* const pointers = duck::FlatVector::GetData<duck::data_ptr_t>(states);
+  for (size_t i = 0; i < records.size(); ++i) pointers[i] = records[i]->states() + offset;
+  return states;
+}
+
+}  // namespace lacuna::query
