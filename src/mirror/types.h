@@ -26,7 +26,7 @@
 namespace lacuna::mirror {
 
 struct Options {
-  // The host's data folder. Sparse files go in its mirror/, and nothing else does.
+  // The host's data folder. Sparse files and segments go in its mirror/, and nothing else does.
   Path folder;
   // Allocated bytes of sparse files, the presence database and spill. The default is half of what
   // the disk could give the mirror. Either way a margin of the disk is left free.
@@ -36,6 +36,10 @@ struct Options {
   uint64_t files_max = 4'000'000;
   // Of the disk. The mirror takes at most half of those that it could have, or what it holds.
   std::function<std::optional<uint64_t>()> free_inodes = [] { return std::nullopt; };
+  // Small files share segments, which spares each a sync and an inode. That gains little for a
+  // table with few of them, so this many of each table's, from the start on, get a file of their
+  // own.
+  uint64_t own_small_files_max = 64;
   // Memory for parsed footers and pages that no query is using.
   uint64_t cache_bytes = uint64_t{96} << 20U;
   size_t descriptors_max = 64;
@@ -58,6 +62,8 @@ struct Options {
   // A use of a chunk counts half as much once this many budgets of chunks have been admitted
   // since. Near zero, eviction is LRU.
   double half_life_budgets = 4;
+  // See kVisitorRank. Only the benchmark that compares the two rules turns this off.
+  bool resists_loops = true;
 };
 
 enum class Purpose : uint8_t {
@@ -151,12 +157,25 @@ struct TableUsage {
   uint64_t footer_bytes = 0;
 };
 
+// A hash of the columns that the excerpt has, and of their leaves. Files with the same one have the
+// same column at each leaf, so one excerpt tells for all of them.
+inline uint64_t LayoutOf(const format::Footer& excerpt) {
+  uint64_t layout = excerpt.leaf_count();
+  for (const format::FileColumn& column : excerpt.columns()) {
+    layout =
+        FastHash(column.name, layout + (uint64_t{column.first_leaf} << 32U) + column.leaf_count);
+  }
+  return layout;
+}
+
 struct FilePresence {
   Digest id;
   uint32_t row_groups = 0;
   uint32_t leaves = 0;
   ChunkCount held;
   std::vector<bool> map;  // by chunk index
+  // LayoutOf() an excerpt that has every column with a chunk held, or 0 if it is not recorded.
+  uint64_t layout = 0;
 };
 
 // The Digest::Prefix() of some things that are held, by table.
