@@ -5,7 +5,6 @@
 #include <boost/integer.hpp>
 #include <cstring>
 #include <format>
-#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -13,7 +12,6 @@
 #include "duckdb/function/create_sort_key.hpp"
 #include "duckdb/planner/expression/bound_case_expression.hpp"
 #include "duckdb/planner/expression/bound_function_expression.hpp"
-#include "query/kernels/dense_values.h"
 #include "query/order/kept_text.h"
 #include "query/order/ordinals.h"
 #include "query/types/bound_values.h"
@@ -118,21 +116,15 @@ void UpdatePlainly(std::span<Best* const> states, const Bits* values, const int6
   }
 }
 
-// Returns false, and does nothing, if a value or a place is null.
-template <size_t kWidth>
-bool TryPlainly(std::span<duck::Vector> arguments, std::span<Best* const> states,
-                const int64_t* ordinals, bool last_tie) {
-  if constexpr (kWidth > sizeof(uint64_t)) {
-    return false;
-  } else {
-    const DenseValues<typename boost::uint_t<kWidth * 8>::exact> values(arguments[0],
-                                                                        states.size());
-    std::optional<DenseValues<int64_t>> places;
-    if (arguments.size() == kUsualArguments) places.emplace(arguments.back(), states.size());
-    if (values.has_nulls() || (places && places->has_nulls())) return false;
-    UpdatePlainly(states, values.data(), ordinals, places ? places->data() : nullptr, last_tie);
-    return true;
-  }
+// The values of a column without nulls, as an array. It may be `room`.
+template <typename T>
+const T* ArrayOf(const duck::UnifiedVectorFormat& column, size_t count,
+                 std::array<T, STANDARD_VECTOR_SIZE>& room) {
+  const auto* const values = reinterpret_cast<const T*>(column.data);
+  const duck::sel_t* const places = column.sel->data();
+  if (places == nullptr) return values;
+  for (size_t row = 0; row < count; ++row) room[row] = values[places[row]];
+  return room.data();
 }
 
 // The arguments are the value, the key, and perhaps the row's places.
@@ -151,11 +143,17 @@ void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t arg
   state_vector.ToUnifiedFormat(count, states);
   std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals;  // NOLINT(*-member-init): filled next
   ToOrdinals(keys, arguments[1].GetType(), count, rule.least, ordinals.data());
-  if (further.empty() && keys.validity.AllValid() && !states.sel->IsSet() &&
-      TryPlainly<kWidth>({arguments, argument_count},
-                         {reinterpret_cast<Best* const*>(states.data), count}, ordinals.data(),
-                         rule.last_tie)) {
-    return;
+  if constexpr (kWidth <= sizeof(uint64_t)) {
+    using Bits = boost::uint_t<kWidth * 8>::exact;
+    if (further.empty() && keys.validity.AllValid() && values.validity.AllValid() &&
+        places.validity.AllValid() && !states.sel->IsSet()) {
+      std::array<Bits, STANDARD_VECTOR_SIZE> value_room;  // NOLINT(*-member-init): filled if used
+      std::array<int64_t, STANDARD_VECTOR_SIZE> place_room;  // NOLINT(*-member-init): likewise
+      return UpdatePlainly({reinterpret_cast<Best* const*>(states.data), count},
+                           ArrayOf(values, count, value_room), ordinals.data(),
+                           argument_count > 2 ? ArrayOf(places, count, place_room) : nullptr,
+                           rule.last_tie);
+    }
   }
   for (idx_t row = 0; row < count; ++row) {
     Best& best = *reinterpret_cast<Best* const*>(states.data)[states.sel->get_index(row)];

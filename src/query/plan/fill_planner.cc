@@ -8,7 +8,6 @@
 #include "duckdb/optimizer/optimizer_extension.hpp"
 #include "duckdb/planner/operator/logical_empty_result.hpp"
 #include "duckdb/planner/operator/logical_explain.hpp"
-#include "query/kernels/kernels.h"
 #include "query/plan/aggregate_order.h"
 #include "query/plan/asof_limit.h"
 #include "query/plan/asof_ties.h"
@@ -21,6 +20,7 @@
 #include "query/plan/join_sides.h"
 #include "query/plan/large_tops.h"
 #include "query/plan/merged_aggregates.h"
+#include "query/plan/one_bucket.h"
 #include "query/plan/order_advice.h"
 #include "query/plan/ordered_operators.h"
 #include "query/plan/plain_ctes.h"
@@ -238,14 +238,13 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     RoundAggregatesOnce(*plan);
     GatherWeightedAggregates(input.context, *plan);
     ShowKeysOfExtremes(*plan);
-    UseQuickBodies(input.context, *plan);
+    TryOneBucketFirst(input.context, *plan);
     PlanFills(input, plan);
     CompareTiesInExtremes(input.context, *plan);
     PlanLargeTops(input.optimizer.binder, plan);
     PlanOrderedOperators(input.context, plan);
     PlanBars(input.context, plan);
     PlanSharedGroups(input.context, plan);
-    UseQuickComparisons(*plan);
   };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }

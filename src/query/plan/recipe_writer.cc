@@ -6,7 +6,6 @@
 #include "duckdb/planner/expression/bound_columnref_expression.hpp"
 #include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_projection.hpp"
-#include "query/kernels/kernels.h"
 #include "query/order/column.h"
 #include "query/order/extremes.h"
 #include "query/plan/joins.h"
@@ -118,8 +117,6 @@ class RecipeWriter {
     for (auto* expressions : {&recipe_.filters, &recipe_.groups, &recipe_.inputs}) {
       if (!std::ranges::all_of(*expressions, HashLongLists)) return std::nullopt;
     }
-    for (ExpressionPtr& filter : recipe_.filters) UseQuickComparisons(filter, /*selects=*/true);
-    for (ExpressionPtr& input : recipe_.inputs) UseQuickComparisons(input, /*selects=*/false);
     recipe_.key = key_.Finish();
     return std::move(recipe_);
   }

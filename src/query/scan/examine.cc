@@ -9,6 +9,7 @@
 #include "base/mutex.h"
 #include "base/parallel.h"
 #include "duckdb/execution/expression_executor.hpp"
+#include "query/groups/row_values.h"
 #include "query/scan/row_group_reader.h"
 #include "query/scan/side_tasks.h"
 #include "query/scan/sift.h"
@@ -23,13 +24,13 @@ class MatchReader {
  public:
   MatchReader(duck::ClientContext& context, const ScanShape& shape,
               std::span<const Condition> values)
-      : reader_(context, shape), executor_(context) {
+      : reader_(context, shape), computed_(context) {
     for (const Condition& condition : shape.conditions) {
       conditions_.push_back(std::make_unique<duck::ExpressionExecutor>(context, *condition));
     }
     duck::vector<duck::LogicalType> types;
     for (const Condition& value : values) {
-      executor_.AddExpression(*value);
+      nodes_.push_back(&computed_.Add(*value));
       types.push_back(value->return_type);
     }
     if (!types.empty()) values_.Initialize(context, types);
@@ -42,7 +43,9 @@ class MatchReader {
       if (!row_group.all_match) DropFailures(*rows);
       if (rows->size() == 0) continue;
       values_.Reset();
-      if (values_.ColumnCount() > 0) executor_.Execute(*rows, values_);
+      computed_.Open(*rows);
+      for (size_t i = 0; i < nodes_.size(); ++i)
+        values_.data[i].Reference(computed_.VectorOf(*nodes_[i]));
       values_.SetCardinality(rows->size());
       if (!visit(place, values_)) return;
     }
@@ -59,7 +62,8 @@ class MatchReader {
 
   RowGroupReader reader_;
   std::vector<std::unique_ptr<duck::ExpressionExecutor>> conditions_;
-  duck::ExpressionExecutor executor_;
+  RowValues computed_;
+  std::vector<RowValues::Node*> nodes_;  // of the values
   duck::DataChunk values_;
 };
 

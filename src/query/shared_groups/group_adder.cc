@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kForgottenMax = 4096;
 // With more records than this, most of a vector's are not in the core's own cache.
 constexpr size_t kCachedBytesMax = size_t{1} << 20;
+constexpr size_t kRunBytesMin = 4096;
 constexpr size_t kLineBytes = 64;
 constexpr size_t kPrefetchBytesMax = 3 * kLineBytes;
 
@@ -34,11 +35,8 @@ GroupAdder::GroupAdder(duck::ClientContext& context, const GroupSpec& spec, Shar
       arena_(arena),
       bytes_max_(bytes_max),
       decline_(std::move(decline)),
-      executor_(context, spec.values),
+      steps_(context, spec.steps),
       groups_(context, shared.allocator, spec.blank) {
-  duck::vector<duck::LogicalType> types;
-  for (const ExpressionPtr& value : spec.values) types.push_back(value->return_type);
-  values_.Initialize(context, types);
   for (size_t i = 0; i < spec.distinct.size(); ++i)
     counters_.emplace_back(context, shared.allocator, shared.distinct[i], spec.distinct[i].offset);
   for (const GroupSpec::State& state : spec.quantiles)
@@ -56,11 +54,11 @@ void GroupAdder::CheckZeros(duck::Vector& key, size_t count) const {
 
 std::span<const duck::sel_t> GroupAdder::RowsFor(const GroupSpec::State& state, bool skips_nulls) {
   duck::sel_t* const rows = rows_.data();
-  size_t count = values_.size();
+  size_t count = values_->size();
   std::iota(rows, rows + count, 0);
   const auto keep = [&](size_t value, bool is_filter) {
     duck::UnifiedVectorFormat column;
-    values_.data[value].ToUnifiedFormat(values_.size(), column);
+    values_->data[value].ToUnifiedFormat(values_->size(), column);
     if (!is_filter && column.validity.AllValid()) return;
     size_t kept = 0;
     for (size_t i = 0; i < count; ++i) {
@@ -81,10 +79,10 @@ void GroupAdder::Update(const GroupSpec::State& state) {
   const duck::BoundAggregateExpression& call = state.aggregate();
   duck::AggregateInputData input(call.bind_info.get(), arena_);
   const size_t arguments = call.children.size();
-  duck::Vector* const first = values_.data.data() + state.first_value;
+  duck::Vector* const first = values_->data.data() + state.first_value;
   if (!call.filter) {
-    PointAtStates({records_.data(), values_.size()}, state.offset, targets_);
-    return call.function.update(first, input, arguments, targets_, values_.size());
+    PointAtStates({records_.data(), values_->size()}, state.offset, targets_);
+    return call.function.update(first, input, arguments, targets_, values_->size());
   }
   const std::span<const duck::sel_t> rows = RowsFor(state, /*skips_nulls=*/false);
   if (rows.empty()) return;
@@ -97,10 +95,10 @@ void GroupAdder::Update(const GroupSpec::State& state) {
 }
 
 void GroupAdder::Add(duck::DataChunk& rows) {
-  const size_t count = rows.size();
-  values_.Reset();
-  executor_.Execute(rows, values_);
-  const std::span keys(values_.data.data(), spec_.keys);
+  values_ = steps_.Run(rows);
+  if (values_ == nullptr) return;
+  const size_t count = values_->size();
+  const std::span keys(values_->data.data(), spec_.keys);
   for (duck::Vector& key : keys) CheckZeros(key, count);
   const std::span<const uint32_t> groups = groups_.Find(keys, count);
   if (!spec_.plain.empty()) {
@@ -115,9 +113,9 @@ void GroupAdder::Add(duck::DataChunk& rows) {
   }
   for (const GroupSpec::State& state : spec_.plain) Update(state);
   for (size_t i = 0; const GroupSpec::State& state : spec_.distinct)
-    counters_[i++].Add(values_.data[state.first_value], groups, RowsFor(state, true));
+    counters_[i++].Add(values_->data[state.first_value], groups, RowsFor(state, true));
   for (size_t i = 0; const GroupSpec::State& state : spec_.quantiles)
-    collectors_[i++].Add(values_.data[state.first_value], groups, RowsFor(state, true));
+    collectors_[i++].Add(values_->data[state.first_value], groups, RowsFor(state, true));
   if (IsFull()) Flush();
 }
 
@@ -130,8 +128,12 @@ bool GroupAdder::IsFull() const {
     bytes += counter.bytes();
     forgotten += counter.values().forgotten();
   }
-  for (const ValueCollector& collector : collectors_) bytes += collector.bytes();
-  return bytes > bytes_max_ || forgotten > kForgottenMax;
+  size_t collected = 0;
+  for (const ValueCollector& collector : collectors_) collected += collector.bytes();
+  // Values are dealt out quickest while they are in the cache, if that leaves their runs long.
+  if (collected > kCachedBytesMax && collected > groups_.records().size() * kRunBytesMin)
+    return true;
+  return bytes + collected > bytes_max_ || forgotten > kForgottenMax;
 }
 
 void GroupAdder::Combine(std::span<Record*> sources, std::span<Record*> targets) {

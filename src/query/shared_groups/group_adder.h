@@ -7,7 +7,6 @@
 #include <span>
 #include <vector>
 
-#include "duckdb/execution/expression_executor.hpp"
 #include "duckdb/storage/arena_allocator.hpp"
 #include "query/shared_groups/distinct_counts.h"
 #include "query/shared_groups/local_groups.h"
@@ -51,8 +50,8 @@ class GroupAdder {
   duck::ArenaAllocator& arena_;
   const size_t bytes_max_;
   const std::function<void()> decline_;
-  duck::ExpressionExecutor executor_;
-  duck::DataChunk values_;
+  StepRunner steps_;
+  duck::DataChunk* values_ = nullptr;  // of the present rows
   LocalGroups groups_;
   std::deque<DistinctCounter> counters_;
   std::deque<ValueCollector> collectors_;

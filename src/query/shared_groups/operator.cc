@@ -28,25 +28,36 @@ constexpr idx_t kRowsMin = 10'000;
 constexpr size_t kThreadBytesMax = size_t{16} << 20;
 constexpr size_t kThreadsPartOfBudget = 8;
 
-// The engine's memory, up to a limit. The rest is for the operators that can spill.
+// The engine's memory, up to a limit. The rest is for the operators that can spill. Quantiles may
+// take all, since the engine's own can't spill either, and need more.
 class Budget : public duck::PrivateAllocatorData {
  public:
-  static std::unique_ptr<duck::Allocator> Make(duck::ClientContext& context, size_t bytes_max,
+  // The engine's operator may need that memory from another allocator, and at once.
+  ~Budget() override {
+    if (has_run_out_) duck::Allocator::FlushAll();
+  }
+
+  static std::shared_ptr<duck::Allocator> Make(duck::ClientContext& context, size_t bytes_max,
                                                std::function<void()> decline) {
     auto budget = duck::make_uniq<Budget>();
     budget->engine_ = &duck::BufferAllocator::Get(context);
     budget->bytes_max_ = bytes_max;
     budget->decline_ = std::move(decline);
-    return std::make_unique<duck::Allocator>(Allocate, Free, Reallocate, std::move(budget));
+    return std::make_shared<duck::Allocator>(Allocate, Free, Reallocate, std::move(budget));
   }
 
  private:
   static data_ptr_t Allocate(duck::PrivateAllocatorData* data, idx_t bytes) {
     auto& budget = data->Cast<Budget>();
-    if (budget.bytes_ + bytes > budget.bytes_max_) budget.decline_();
-    data_ptr_t memory = budget.engine_->AllocateData(bytes);
-    budget.bytes_ += bytes;
-    return memory;
+    try {
+      if (budget.bytes_ + bytes > budget.bytes_max_) budget.decline_();
+      data_ptr_t memory = budget.engine_->AllocateData(bytes);
+      budget.bytes_ += bytes;
+      return memory;
+    } catch (const duck::OutOfMemoryException&) {
+      budget.has_run_out_ = true;
+      throw;
+    }
   }
   static void Free(duck::PrivateAllocatorData* data, data_ptr_t memory, idx_t bytes) {
     auto& budget = data->Cast<Budget>();
@@ -65,6 +76,7 @@ class Budget : public duck::PrivateAllocatorData {
   size_t bytes_max_ = 0;
   std::function<void()> decline_;
   std::atomic<size_t> bytes_ = 0;
+  std::atomic<bool> has_run_out_ = false;
 };
 
 class Tables : public duck::GlobalSinkState {
@@ -72,7 +84,8 @@ class Tables : public duck::GlobalSinkState {
   Tables(duck::ClientContext& context, const GroupSpec& spec, const std::function<void()>& decline)
       : spec_(spec),
         decline_(decline),
-        bytes_max_(duck::BufferManager::GetBufferManager(context).GetQueryMaxMemory() / 2),
+        bytes_max_(duck::BufferManager::GetBufferManager(context).GetQueryMaxMemory() /
+                   (spec.quantiles.empty() ? 2 : 1)),
         allocator_(Budget::Make(context, bytes_max_, decline)),
         shared_(*allocator_, spec) {}
 
@@ -83,13 +96,15 @@ class Tables : public duck::GlobalSinkState {
     return std::make_unique<GroupAdder>(context, spec_, shared_, arenas_.emplace_back(*allocator_),
                                         bytes, decline_);
   }
+  // A thread's state keeps it, since that may be destroyed after this.
+  const std::shared_ptr<duck::Allocator>& allocator() const { return allocator_; }
   SharedGroups& shared() { return shared_; }
 
  private:
   const GroupSpec& spec_;
   const std::function<void()> decline_;
   const size_t bytes_max_;
-  const std::unique_ptr<duck::Allocator> allocator_;
+  const std::shared_ptr<duck::Allocator> allocator_;
   SharedGroups shared_;
   Mutex mutex_;
   std::deque<duck::ArenaAllocator> arenas_ LACUNA_GUARDED_BY(mutex_);
@@ -98,8 +113,11 @@ class Tables : public duck::GlobalSinkState {
 // Gives the groups of one part after another. For one thread.
 class Giving : public duck::LocalSourceState {
  public:
-  Giving(duck::ClientContext& context, const GroupSpec& spec)
-      : spec_(spec), allocator_(duck::BufferAllocator::Get(context)), arena_(allocator_) {}
+  Giving(duck::ClientContext& context, const GroupSpec& spec, const Tables& tables)
+      : spec_(spec),
+        of_parts_(tables.allocator()),
+        allocator_(duck::BufferAllocator::Get(context)),
+        arena_(allocator_) {}
 
   // Frees the part before, whose rows have been passed on.
   void Open(RecordPages part) { cursor_.emplace(part_.emplace(std::move(part))); }
@@ -143,6 +161,7 @@ class Giving : public duck::LocalSourceState {
   }
 
   const GroupSpec& spec_;
+  const std::shared_ptr<duck::Allocator> of_parts_;
   duck::Allocator& allocator_;
   duck::ArenaAllocator arena_;
   std::optional<RecordPages> part_;
@@ -155,13 +174,26 @@ class Giving : public duck::LocalSourceState {
 class PhysicalSharedGroups : public duck::PhysicalOperator {
  public:
   PhysicalSharedGroups(duck::PhysicalPlan& plan, duck::LogicalAggregate& op,
-                       std::function<void()> decline)
+                       std::vector<InputStep> below, std::function<void()> decline)
       : PhysicalOperator(plan, duck::PhysicalOperatorType::EXTENSION, op.types,
                          op.estimated_cardinality),
-        spec_(op),
+        spec_(op, std::move(below)),
         decline_(std::move(decline)) {}
 
   std::string GetName() const override { return "SHARED_GROUPS"; }
+  duck::InsertionOrderPreservingMap<std::string> ParamsToString() const override {
+    duck::InsertionOrderPreservingMap<std::string> shown;
+    const auto show = [&](const char* heading, const duck::Expression& value) {
+      std::string& lines = shown[heading];
+      lines += (lines.empty() ? "" : "\n") + value.GetName();
+    };
+    for (const InputStep& step : spec_.steps) {
+      for (const ExpressionPtr& condition : step.conditions) show("Filters", *condition);
+    }
+    for (size_t key = 0; key < spec_.keys; ++key) show("Groups", *spec_.steps.back().columns[key]);
+    SetEstimatedCardinality(shown, estimated_cardinality);
+    return shown;
+  }
   bool IsSink() const override { return true; }
   bool ParallelSink() const override { return true; }
   bool IsSource() const override { return true; }
@@ -186,14 +218,18 @@ class PhysicalSharedGroups : public duck::PhysicalOperator {
   }
   duck::unique_ptr<duck::LocalSourceState> GetLocalSourceState(
       duck::ExecutionContext& context, duck::GlobalSourceState& /*parts*/) const override {
-    return duck::make_uniq<Giving>(context.client, spec_);
+    return duck::make_uniq<Giving>(context.client, spec_, sink_state->Cast<Tables>());
   }
 
   duck::SinkResultType Sink(duck::ExecutionContext& context, duck::DataChunk& rows,
                             duck::OperatorSinkInput& input) const override {
-    std::unique_ptr<GroupAdder>& adder = input.local_state.Cast<Adding>().adder;
-    if (!adder) adder = input.global_state.Cast<Tables>().NewAdder(context.client);
-    adder->Add(rows);
+    auto& adding = input.local_state.Cast<Adding>();
+    if (!adding.adder) {
+      auto& tables = input.global_state.Cast<Tables>();
+      adding.allocator = tables.allocator();
+      adding.adder = tables.NewAdder(context.client);
+    }
+    adding.adder->Add(rows);
     return duck::SinkResultType::NEED_MORE_INPUT;
   }
 
@@ -230,6 +266,7 @@ class PhysicalSharedGroups : public duck::PhysicalOperator {
 
  private:
   struct Adding : duck::LocalSinkState {
+    std::shared_ptr<duck::Allocator> allocator;
     std::unique_ptr<GroupAdder> adder;
   };
   struct Parts : duck::GlobalSourceState {
@@ -250,8 +287,10 @@ class LogicalSharedGroups : public Substitute {
   duck::PhysicalOperator& CreatePlan(duck::ClientContext& /*context*/,
                                      duck::PhysicalPlanGenerator& planner) override {
     auto& op = children[0]->Cast<duck::LogicalAggregate>();
-    auto& input = planner.CreatePlan(*op.children[0]);
-    auto& groups = planner.Make<PhysicalSharedGroups>(op, decline_);
+    LogicalOperator* rows = op.children[0].get();
+    std::vector<InputStep> below = TakeInputSteps(rows);
+    auto& input = planner.CreatePlan(*rows);
+    auto& groups = planner.Make<PhysicalSharedGroups>(op, std::move(below), decline_);
     groups.children.push_back(input);
     return groups;
   }

@@ -35,7 +35,7 @@ bool IsPlain(const BoundAggregateExpression& call) {
 }
 
 bool HaveSameRows(const BoundAggregateExpression& one, const BoundAggregateExpression& other) {
-  return !one.IsVolatile() && CollectedBy(one).Equals(CollectedBy(other)) &&
+  return CollectedBy(one).Equals(CollectedBy(other)) &&
          duck::Expression::Equals(one.filter, other.filter);
 }
 
@@ -44,13 +44,16 @@ bool HaveSameRows(const BoundAggregateExpression& one, const BoundAggregateExpre
 bool GroupSpec::Takes(const duck::LogicalAggregate& op) {
   if (op.grouping_sets.size() > 1 || !op.grouping_functions.empty() ||
       (op.grouping_sets.size() == 1 && op.grouping_sets[0].size() != op.groups.size()) ||
-      !std::ranges::all_of(op.groups, [](auto& key) { return HasKeyBytes(key->return_type); })) {
+      !std::ranges::all_of(op.groups, [](auto& key) {
+        return HasKeyBytes(key->return_type) && !key->IsVolatile();
+      })) {
     return false;
   }
   size_t bytes = 0;
   for (const ExpressionPtr& expression : op.expressions) {
     const auto& call = expression->Cast<BoundAggregateExpression>();
-    if (!IsPlain(call) && !IsDistinctCount(call) && !IsPlainQuantile(call)) return false;
+    if (call.IsVolatile() || !(IsPlain(call) || IsDistinctCount(call) || IsPlainQuantile(call)))
+      return false;
     bytes += call.function.state_size(call.function);
   }
   return bytes <= kStateBytesMax;
@@ -67,8 +70,9 @@ bool GroupSpec::Pays(const duck::LogicalAggregate& op) {
          });
 }
 
-GroupSpec::GroupSpec(duck::LogicalAggregate& op)
-    : keys(op.groups.size()), values(std::move(op.groups)) {
+GroupSpec::GroupSpec(duck::LogicalAggregate& op, std::vector<InputStep> below)
+    : keys(op.groups.size()), steps(std::move(below)) {
+  duck::vector<ExpressionPtr>& values = steps.emplace_back().columns = std::move(op.groups);
   for (size_t column = keys; ExpressionPtr& expression : op.expressions) {
     Call call = {
         duck::unique_ptr_cast<duck::Expression, BoundAggregateExpression>(std::move(expression)),

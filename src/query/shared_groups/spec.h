@@ -7,6 +7,7 @@
 #include "duckdb/planner/expression/bound_aggregate_expression.hpp"
 #include "duckdb/planner/operator/logical_aggregate.hpp"
 #include "query/duck.h"
+#include "query/shared_groups/input_steps.h"
 
 namespace lacuna::query {
 
@@ -28,12 +29,14 @@ struct GroupSpec {
   static bool Takes(const duck::LogicalAggregate& op);
   // Whether it is likely to be quicker than the engine's, which does well on plain numbers.
   static bool Pays(const duck::LogicalAggregate& op);
-  // Takes the expressions out of `op`, whose columns have been resolved.
-  explicit GroupSpec(duck::LogicalAggregate& op);
+  // Takes the expressions out of `op`, whose columns have been resolved. `below` are the steps
+  // that give its input.
+  GroupSpec(duck::LogicalAggregate& op, std::vector<InputStep> below);
 
   size_t keys = 0;
-  duck::vector<ExpressionPtr> values;  // over an input row: the keys, then what each state needs
-  std::vector<State> plain;            // which the engine's functions update and combine
+  // The last one gives the keys, and then what each state needs.
+  std::vector<InputStep> steps;
+  std::vector<State> plain;  // which the engine's functions update and combine
   std::vector<State> distinct;
   std::vector<State> quantiles;
   std::vector<duck::data_t> blank;  // the states of a group with no rows

@@ -33,6 +33,9 @@ OWN = [
     "quantile_disc(huge, {q})",
 ]
 CONDITIONS = ["size > 0", "flag", "iv < 0.3", "side IS DISTINCT FROM 'C'", "id % 1000 = 7"]
+# A scan can't apply these. The last would fail on the rows that its WHEN leaves out.
+ROW_CONDITIONS = ["price > strike", "abs(wild) BETWEEN 2 AND 9", "(flag OR size > tiny)"]
+ROW_CONDITIONS += ["CASE WHEN abs(huge // 7) < size THEN (huge + id)::INTEGER > tiny END"]
 # Its state needs a destructor, so the engine's own operator takes any query that has it.
 TO_THE_ENGINE = ", max(side)"
 
@@ -65,12 +68,14 @@ def generated(draw):
     if draw.random() < 0.4:
         keys = list(dict.fromkeys([*keys[1:], draw.choice(["contract", "symbol", "side"])]))
     calls = [call(OWN) for _ in range(draw.randrange(0 if keys else 1, 4))]
+    conditions = draw.sample(CONDITIONS + ROW_CONDITIONS, draw.randrange(3))
+    # Partials could answer otherwise.
+    conditions += ["true" if calls else "random() < 2"]
     calls += [call(PLAIN) for _ in range(draw.randrange(4))]
-    # With this filter, partials can't answer.
-    where = " AND ".join(["random() < 2", *draw.sample(CONDITIONS, draw.randrange(2))])
     places = ", ".join(str(place + 1) for place in range(len(keys)))
     rest = f"GROUP BY {places} ORDER BY {places}" if keys else ""
-    return f"SELECT {', '.join(keys + calls)}@ FROM awkward WHERE {where} {rest}"
+    rows = draw.choice(["awkward", "(SELECT * REPLACE (iv / (strike + 1) AS iv) FROM awkward)"])
+    return f"SELECT {', '.join(keys + calls)}@ FROM {rows} WHERE {' AND '.join(conditions)} {rest}"
 
 
 def is_shared(host, sql):
@@ -91,7 +96,7 @@ def test_generated_queries(host, seed):
     queries = [generated(draw) for _ in range(30)]
     for sql in queries:
         assert_as_the_engines(host, sql)
-    assert sum(is_shared(host, sql.replace("@", "")) for sql in queries) >= 20
+    assert sum(is_shared(host, sql.replace("@", "")) for sql in queries) >= 15
 
 
 @pytest.mark.parametrize(
@@ -107,6 +112,9 @@ def test_generated_queries(host, seed):
         # Keys whose bytes could run together.
         "SELECT left(contract, id::INT % 3), substr(contract, id % 3 + 1, 2 - id % 3),"
         " count(DISTINCT id)@ FROM awkward GROUP BY 1, 2 ORDER BY 1, 2",
+        # The second part fails on just the rows that the first decides.
+        "SELECT count(DISTINCT symbol)@ FROM awkward"
+        " WHERE flag IS NULL OR coalesce(flag::TEXT, 'x' || id)::BOOLEAN",
         # Text that is equal by a collation.
         "SELECT count(DISTINCT (CASE WHEN flag THEN lower(side) ELSE side END) COLLATE NOCASE)@"
         " FROM awkward",
