@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bit>
+#include <boost/integer.hpp>
 #include <cstring>
 #include <format>
 #include <set>
@@ -87,27 +88,43 @@ void KeepText(duck::string_t text, duck::ArenaAllocator& arena, Best& best) {
       KeptText(text, std::bit_cast<duck::string_t>(best.value), arena));
 }
 
-// Update for the usual rows: flat, without nulls, and with values that are not text.
-template <size_t kWidth>
-void UpdatePlainly(std::span<Best* const> states, duck::const_data_ptr_t values,
-                   const int64_t* ordinals, const int64_t* places, bool last_tie) {
+// Update for the usual rows: without nulls, and with values that are not text. Whether a row wins
+// is hard to guess where groups are small, so only a tie takes a branch.
+template <typename Bits>
+void UpdatePlainly(std::span<Best* const> states, const Bits* values, const int64_t* ordinals,
+                   const int64_t* places, bool last_tie) {
   for (size_t row = 0; row < states.size(); ++row) {
     Best& best = *states[row];
+    const int64_t ordinal = ordinals[row];
     const int64_t place = places != nullptr ? places[row] : 0;
-    const auto rank = [last_tie](int64_t ordinal, int64_t at) {
-      return (format::Int128{ordinal} << 64) +
-             static_cast<uint64_t>((last_tie ? at : ~at) ^ INT64_MIN);
-    };
-    const auto own = rank(ordinals[row], place);
-    const auto other = rank(best.ordinal, best.place);
-    if (best.tier == kValue ? (last_tie ? own < other : own <= other) : best.tier > kValue)
+    int64_t wins = -int64_t{int{best.tier < kValue} | int{ordinal > best.ordinal}};
+    if (best.tier > kValue) [[unlikely]]
       continue;
-    best.ordinal = ordinals[row];
-    best.place = place;
+    if (ordinal == best.ordinal) [[unlikely]]
+      wins |= -int64_t{last_tie ? place >= best.place : place < best.place};
+    const auto choose = [wins]<typename T>(T& kept, T own) {
+      kept = static_cast<T>(kept ^ ((kept ^ own) & static_cast<T>(wins)));
+    };
+    Bits value{};
+    std::memcpy(&value, best.value.data(), sizeof value);
+    choose(value, values[row]);
+    std::memcpy(best.value.data(), &value, sizeof value);
+    choose(best.ordinal, ordinal);
+    choose(best.place, place);
+    best.is_null &= wins == 0;
     best.tier = kValue;
-    best.is_null = false;
-    std::memcpy(best.value.data(), values + (row * kWidth), kWidth);
   }
+}
+
+// The values of a column without nulls, as an array. It may be `room`.
+template <typename T>
+const T* ArrayOf(const duck::UnifiedVectorFormat& column, size_t count,
+                 std::array<T, STANDARD_VECTOR_SIZE>& room) {
+  const auto* const values = reinterpret_cast<const T*>(column.data);
+  const duck::sel_t* const places = column.sel->data();
+  if (places == nullptr) return values;
+  for (size_t row = 0; row < count; ++row) room[row] = values[places[row]];
+  return room.data();
 }
 
 // The arguments are the value, the key, and perhaps the row's places.
@@ -126,16 +143,17 @@ void Update(duck::Vector arguments[], duck::AggregateInputData& input, idx_t arg
   state_vector.ToUnifiedFormat(count, states);
   std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals;  // NOLINT(*-member-init): filled next
   ToOrdinals(keys, arguments[1].GetType(), count, rule.least, ordinals.data());
-  const auto is_plain = [](const duck::UnifiedVectorFormat& one) {
-    return one.data == nullptr || (one.validity.AllValid() && !one.sel->IsSet());
-  };
-  if (!rule.is_text && further.empty() && keys.validity.AllValid() && values.validity.AllValid() &&
-      is_plain(places) && is_plain(states)) {
-    duck::Vector flat(arguments[0]);
-    flat.Flatten(count);
-    return UpdatePlainly<kWidth>({reinterpret_cast<Best* const*>(states.data), count},
-                                 flat.GetData(), ordinals.data(),
-                                 reinterpret_cast<const int64_t*>(places.data), rule.last_tie);
+  if constexpr (kWidth <= sizeof(uint64_t)) {
+    using Bits = boost::uint_t<kWidth * 8>::exact;
+    if (further.empty() && keys.validity.AllValid() && values.validity.AllValid() &&
+        places.validity.AllValid() && !states.sel->IsSet()) {
+      std::array<Bits, STANDARD_VECTOR_SIZE> value_room;  // NOLINT(*-member-init): filled if used
+      std::array<int64_t, STANDARD_VECTOR_SIZE> place_room;  // NOLINT(*-member-init): likewise
+      return UpdatePlainly({reinterpret_cast<Best* const*>(states.data), count},
+                           ArrayOf(values, count, value_room), ordinals.data(),
+                           argument_count > 2 ? ArrayOf(places, count, place_room) : nullptr,
+                           rule.last_tie);
+    }
   }
   for (idx_t row = 0; row < count; ++row) {
     Best& best = *reinterpret_cast<Best* const*>(states.data)[states.sel->get_index(row)];

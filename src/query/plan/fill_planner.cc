@@ -20,6 +20,7 @@
 #include "query/plan/join_sides.h"
 #include "query/plan/large_tops.h"
 #include "query/plan/merged_aggregates.h"
+#include "query/plan/one_bucket.h"
 #include "query/plan/order_advice.h"
 #include "query/plan/ordered_operators.h"
 #include "query/plan/plain_ctes.h"
@@ -38,6 +39,7 @@
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 #include "query/series/nan_quantiles.h"
+#include "query/shared_groups/operator.h"
 #include "query/sums/exact_aggregates.h"
 #include "query/types/row_lists.h"
 
@@ -236,11 +238,13 @@ void RegisterFillPlanner(duck::DatabaseInstance& database) {
     RoundAggregatesOnce(*plan);
     GatherWeightedAggregates(input.context, *plan);
     ShowKeysOfExtremes(*plan);
+    TryOneBucketFirst(input.context, *plan);
     PlanFills(input, plan);
     CompareTiesInExtremes(input.context, *plan);
     PlanLargeTops(input.optimizer.binder, plan);
     PlanOrderedOperators(input.context, plan);
     PlanBars(input.context, plan);
+    PlanSharedGroups(input.context, plan);
   };
   duck::DBConfig::GetConfig(database).optimizer_extensions.push_back(std::move(extension));
 }
