@@ -6,6 +6,8 @@ The hot set has to survive a sweep of three times the budget, and a new hot set 
 
 Heat is a count of uses that decays with a half-life, measured in budgets of bytes fetched. That one number spans the usual policies, so they could be compared on the real mirror with no second implementation: near zero it is LRU, and very large it is LFU (with counts capped at 16).
 
+The benchmark has since gained [other traffic and another rule](loops.md), and no longer prints the figures in brackets.
+
 `build/bin/bench_eviction` draws Zipf queries (exponent 1) over 1,000 row groups, with a budget of about 150. After every 600 queries comes a sweep of 450 new row groups. With drift, the popular row groups change every 1,200 queries. The table gives the share of 4,800 queries that fetched nothing, and in brackets that of each round's first 150, which follow the sweep. It is one seed.
 
 | Half-life | Zipf alone | With sweeps | Sweeps and drift |

@@ -120,7 +120,9 @@ Parts::Parts(FileSystem& file_system, Options given, OpenFolder opened)
                            options.frees_whole_extents)},
       derived(file_system, options.folder / "partials"),
       clock(presence.totals().clock, options.half_life_budgets, folder.budget_bytes),
-      segments(file_system, disk.descriptors, disk.folder, presence, options.own_small_files_max),
+      segments(file_system, disk.descriptors, disk.folder, presence,
+               // Neighbouring windows would share extents, which no eviction of one could free.
+               options.frees_whole_extents ? UINT64_MAX : options.own_small_files_max),
       files(disk, presence, segments,
             options.cache_bytes - (options.cache_bytes / kPageCacheShare)),
       pages(presence, clock, options.cache_bytes / kPageCacheShare),

@@ -9,7 +9,7 @@
 //   5. Recorder::reclaim_mutex_, Recorder::transaction_mutex_, Recorder::moves_mutex_, then
 //      FileSet::load_mutexes_
 //   6. SparseFile::sync_mutex_, then SparseFile::layout_mutex_, Segment::layout_mutex_, then
-//      Segment::sync_mutex_
+//      Segment::sync_mutex_ or Segment::free_mutex_
 //   7. Presence::index_mutex_, Presence::mutex_, then Presence::reader_mutex_, which are held over
 //      the database's calls
 //   8. [Tenancy::mutex_], [FileSet::mutex_], [SparseFile::mutex_], then all others

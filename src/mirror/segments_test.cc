@@ -215,6 +215,7 @@ TEST_F(SegmentsTest, FillsEvictionsAndVerifyRunSideBySide) {
   Restart();
   {
     std::vector<std::jthread> threads;
+    threads.reserve(files_.size());
     for (const TestFile& file : files_) {
       threads.emplace_back([&] {
         for (uint32_t round = 0; round < 60; ++round) Fetches(file, {round % kChunks});

@@ -18,6 +18,13 @@ class OwnBytes final : public FileBytes {
   Status Create() override { return file_.Create(); }
   void Reopen() override { file_.Reopen(); }
   Status Remove() override { return file_.Remove(); }
+  Status Free(uint64_t file_size) override {
+    // A worker would keep its blocks for as long as its query runs. The file goes even if this
+    // fails, as it can on a full disk.
+    std::ignore = file_.PunchHole(0, WholeBlocks(file_size));
+    return file_.Remove();
+  }
+  Status FinishFreeing() override { return {}; }
   Status Read(uint64_t offset, std::span<char> buffer) override {
     return file_.Read(offset, buffer);
   }

@@ -31,6 +31,10 @@ class FileBytes {
   virtual Status Create() = 0;
   virtual void Reopen() = 0;
   virtual Status Remove() = 0;
+  // Remove, for a file that workers may have open. A window's bytes go only at the next
+  // FinishFreeing of any window of its segment, so that neighbours cost one call of the system.
+  virtual Status Free(uint64_t file_size) = 0;
+  virtual Status FinishFreeing() = 0;
   virtual Status Read(uint64_t offset, std::span<char> buffer) = 0;
   virtual Status Write(uint64_t offset, std::string_view bytes) = 0;
   // Whole blocks only.
@@ -41,6 +45,11 @@ class FileBytes {
   // Whether another file's failed sync has lost writes of this one.
   virtual bool SyncWillFail() const = 0;
 };
+
+// Rounded up.
+inline uint64_t WholeBlocks(uint64_t bytes) {
+  return (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+}
 
 std::unique_ptr<FileBytes> OwnFile(FileSystem& file_system, DescriptorCache& descriptors,
                                    Path path);

@@ -8,7 +8,6 @@
 
 #include "base/bytes.h"
 #include "format/excerpt.h"
-#include "mirror/store/segment.h"
 #include "mirror/store/sparse_file.h"
 
 namespace lacuna::mirror {
@@ -204,7 +203,7 @@ void MendRow(FileRow row, bool copy_has_footer, format::FooterPtr excerpt, File*
   if (row.window) {
     // Loading the file counts its blocks exactly.
     info = {.size = std::min(excerpt->file_size(), info.size - std::min(info.size, start)),
-            .allocated_bytes = WindowBytesOf(excerpt->file_size())};
+            .allocated_bytes = WholeBlocks(excerpt->file_size())};
   }
   const format::FooterPtr known =
       row.lost_window ? nullptr : OrEmpty(format::ParseExcerpt(row.excerpt, row.name.id));

@@ -346,20 +346,34 @@ Result<std::vector<FileRow>> Presence::ListMaps(const std::string& table) {
   return files;
 }
 
-Result<std::vector<FileRow>> Presence::ListWindows(std::optional<uint64_t> segment) {
+Result<std::set<SegmentName>> Presence::ListSegments() {
+  std::set<SegmentName> segments;
+  LACUNA_TRY(TakeCensus());
+  LACUNA_TRY(Use([&](Database& database) {
+    return database.Query(
+        "SELECT table_name, segment FROM (SELECT segment, min(key) AS key FROM by_segment "
+        "GROUP BY segment) CROSS JOIN files USING (key)",
+        [&](const SqlRow& row) {
+          segments.insert({std::string(row.Bytes(0)), ByteReader(row.Bytes(1)).U64()});
+        });
+  }));
+  return segments;
+}
+
+Result<std::vector<FileRow>> Presence::ListWindows(const SegmentName& segment) {
   static const std::string kSql = std::format(
       "SELECT {}, heat FROM by_segment CROSS JOIN files ON files.key = by_segment.key "
-      "CROSS JOIN maps ON maps.key = -files.key",
+      "CROSS JOIN maps ON maps.key = -files.key WHERE segment = ? AND table_name = ?",
       kFileColumns);
   std::vector<FileRow> files;
   const auto on_row = [&](const SqlRow& row) {
-    ReadWindow(row.Bytes(13), files.emplace_back(ToFileRow(row)));
+    FileRow file = ToFileRow(row);
+    ReadWindow(row.Bytes(13), file);
+    if (file.window) files.push_back(std::move(file));
   };
   LACUNA_TRY(TakeCensus());
   LACUNA_TRY(Use([&](Database& database) {
-    return segment ? database.Query(kSql + " WHERE segment = ?", on_row,
-                                    Window::EncodeSegment(*segment))
-                   : database.Query(kSql, on_row);
+    return database.Query(kSql, on_row, Window::EncodeSegment(segment.number), segment.table);
   }));
   return files;
 }

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -147,9 +148,10 @@ class Presence {
   // In order of name.
   Result<std::vector<TableUsage>> ListTables(const std::string& after = {},
                                              size_t count_max = INT64_MAX);
-  // The rows that have a window in that segment, or in any. They have no `map`, `heat` or
-  // `excerpt`. These two take the census.
-  Result<std::vector<FileRow>> ListWindows(std::optional<uint64_t> segment = {});
+  // These three take the census too.
+  Result<std::set<SegmentName>> ListSegments();
+  // The rows that have a sound window in it, without `map`, `heat` and `excerpt`.
+  Result<std::vector<FileRow>> ListWindows(const SegmentName& segment);
   Result<bool> HasBytesInSegment(uint64_t segment);
   bool MayHaveFilesOf(const std::string& table) const;
   // The tables that have a file or a root.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <set>
 #include <utility>
@@ -141,7 +142,18 @@ Status Recorder::Reclaim(std::span<const SparseFilePtr> files, Deadline idle_sin
   if (loose.empty()) return {};
   // A commit that reported failure could still set these chunks' bits after a crash.
   LACUNA_TRY(presence_.Settle());
-  return ParallelFor(loose.size(), threads_max_, [&](size_t i) { return loose[i]->PunchHoles(); });
+  // A segment takes one punch at a time, so threads would only wait for each other.
+  const auto in_segments =
+      std::ranges::stable_partition(loose, std::not_fn(&SparseFile::in_segment));
+  Status status;
+  for (const auto step : {&SparseFile::PunchHoles, &SparseFile::FinishPunching}) {
+    for (SparseFile* file : in_segments) {
+      if (Status done = (file->*step)(); status.ok()) status = std::move(done);
+    }
+  }
+  LACUNA_TRY(ParallelFor(loose.size() - in_segments.size(), threads_max_,
+                         [&](size_t i) { return loose[i]->PunchHoles(); }));
+  return status;
 }
 
 void Recorder::DropUnheld(SparseFile& file) {

@@ -11,7 +11,7 @@ class Segment::WindowBytes final : public FileBytes {
  public:
   WindowBytes(std::shared_ptr<Segment> segment, uint64_t offset, uint64_t file_size)
       : segment_(std::move(segment)),
-        range_{offset, WindowBytesOf(file_size)},
+        range_{offset, WholeBlocks(file_size)},
         file_size_(file_size) {
     LACUNA_CHECK(file_size <= kWindowBytesMax);
   }
@@ -42,7 +42,9 @@ class Segment::WindowBytes final : public FileBytes {
   }
 
   Status Create() override {
-    NoteStored(0, 0);  // First, so that no sweep removes the file again.
+    // Or the freeing of its earlier bytes would take the new ones.
+    if (segment_->IsToBeFreed(range_)) LACUNA_TRY(FinishFreeing());
+    NoteStored(0, 0);  // Before the file is made, so that no sweep removes it again.
     return segment_->Create();
   }
 
@@ -50,8 +52,23 @@ class Segment::WindowBytes final : public FileBytes {
 
   Status Remove() override {
     if (const MutexLock lock(mutex_); !occupies_) return {};
-    return PunchHole(0, range_.length);
+    LACUNA_TRY(Free(file_size_));
+    return FinishFreeing();
   }
+
+  Status Free(uint64_t /*file_size*/) override {
+    MutexLock lock(mutex_);
+    blocks_.reset();
+    unsynced_.reset();
+    occupies_ = false;
+    segment_->FreeLater(range_);
+    const bool was_last = segment_->Vacate(range_);
+    lock.unlock();
+    if (was_last) segment_->on_emptied_(segment_->name_);
+    return {};
+  }
+
+  Status FinishFreeing() override { return segment_->FinishFreeing(); }
 
   Status Read(uint64_t offset, std::span<char> buffer) override {
     const std::shared_lock no_removal(segment_->layout_mutex_);
@@ -74,14 +91,8 @@ class Segment::WindowBytes final : public FileBytes {
       const std::shared_lock no_removal(segment_->layout_mutex_);
       LACUNA_TRY(segment_->file_.PunchHole(range_.offset + offset, length));
     }
-    MutexLock lock(mutex_);
+    const MutexLock lock(mutex_);
     SetBlocksLocked(offset, length, false);
-    if (length < range_.length) return {};
-    unsynced_.reset();
-    occupies_ = false;
-    const bool was_last = segment_->Vacate(range_);
-    lock.unlock();
-    if (was_last) segment_->on_emptied_(segment_->name_);
     return {};
   }
 
@@ -136,6 +147,33 @@ bool Segment::Vacate(format::ByteRange window) {
   const MutexLock lock(mutex_);
   occupied_.erase(window.offset);
   return occupied_.empty();
+}
+
+void Segment::FreeLater(format::ByteRange window) {
+  const MutexLock lock(mutex_);
+  to_free_[window.offset] = window.length;
+}
+
+bool Segment::IsToBeFreed(format::ByteRange window) const {
+  const MutexLock lock(mutex_);
+  return to_free_.contains(window.offset);
+}
+
+Status Segment::FinishFreeing() {
+  const std::shared_lock no_removal(layout_mutex_);
+  const MutexLock one_freer(free_mutex_);
+  for (MutexLock lock(mutex_); !to_free_.empty();) {
+    const uint64_t first = to_free_.begin()->first;
+    uint64_t end = first;
+    for (auto next = to_free_.begin(); next != to_free_.end() && next->first == end; ++next) {
+      end += next->second;
+    }
+    lock.unlock();
+    LACUNA_TRY(file_.PunchHole(first, end - first));
+    lock.lock();
+    to_free_.erase(to_free_.lower_bound(first), to_free_.lower_bound(end));
+  }
+  return {};
 }
 
 bool Segment::occupied() const {
@@ -216,7 +254,7 @@ Status Segment::Sweep(const std::function<Result<std::vector<format::ByteRange>>
   if (kept.empty()) return file_.Remove();
   const Result<FileInfo> info = file_system_.Stat(file_.path());
   if (!info.ok()) return info.error().code == Code::kNotFound ? Status() : info.status();
-  kept.push_back({WindowBytesOf(info->size), 0});
+  kept.push_back({WholeBlocks(info->size), 0});
   std::ranges::sort(kept, {}, &format::ByteRange::offset);
   uint64_t free_from = 0;
   for (const format::ByteRange& window : kept) {

@@ -53,6 +53,9 @@ class Segment : public std::enable_shared_from_this<Segment> {
   void Occupy(format::ByteRange window);
   // Returns whether it was the last.
   bool Vacate(format::ByteRange window);
+  void FreeLater(format::ByteRange window);
+  bool IsToBeFreed(format::ByteRange window) const;
+  Status FinishFreeing();
   bool IsAbsent() const;
   uint64_t failures() const;
 
@@ -63,19 +66,18 @@ class Segment : public std::enable_shared_from_this<Segment> {
 
   // Exclusive to remove or replace the file or to sweep it, and shared by every other use.
   std::shared_mutex layout_mutex_;
-  Mutex sync_mutex_;  // Taken after layout_mutex_.
+  // Either is taken after layout_mutex_.
+  Mutex sync_mutex_;
+  Mutex free_mutex_;
   mutable Mutex mutex_;
   std::map<uint64_t, uint64_t> occupied_ LACUNA_GUARDED_BY(mutex_);  // Lengths by offset.
-  uint64_t writes_ LACUNA_GUARDED_BY(mutex_) = 0;                    // Those that have ended.
+  // The same for windows whose bytes are yet to be freed. None is written meanwhile.
+  std::map<uint64_t, uint64_t> to_free_ LACUNA_GUARDED_BY(mutex_);
+  uint64_t writes_ LACUNA_GUARDED_BY(mutex_) = 0;  // Those that have ended.
   uint64_t synced_writes_ LACUNA_GUARDED_BY(mutex_) = 0;
   uint64_t failures_ LACUNA_GUARDED_BY(mutex_) = 0;
   // The last process may have died between making the file and syncing the folder.
   bool name_synced_ LACUNA_GUARDED_BY(mutex_) = false;
 };
-
-// The length of the window of a file of that size.
-inline uint64_t WindowBytesOf(uint64_t file_size) {
-  return (file_size + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-}
 
 }  // namespace lacuna::mirror

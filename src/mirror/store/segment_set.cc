@@ -25,7 +25,7 @@ std::unique_ptr<FileBytes> SegmentSet::Place(const FileName& name, int64_t key,
     const MutexLock lock(mutex_);
     Table& table = tables_[name.table];
     if (++table.small_files > own_small_files_max_) {
-      const uint64_t length = WindowBytesOf(file_size);
+      const uint64_t length = WholeBlocks(file_size);
       if (!table.newest || table.newest_bytes + length > kSegmentBytesMax) {
         table.newest = GetLocked(UnusedNameLocked(name, key));
         table.newest_bytes = 0;
@@ -74,11 +74,11 @@ Status SegmentSet::Sweep(const SegmentName& name) {
   return Get(name)->Sweep([&]() -> Result<std::vector<format::ByteRange>> {
     // A commit that reported failure could still give a file its row after a crash.
     LACUNA_TRY(presence_.Settle());
-    LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListWindows(name.number));
+    LACUNA_ASSIGN(const std::vector<FileRow> rows, presence_.ListWindows(name));
     std::vector<format::ByteRange> windows;
     for (const FileRow& row : rows) {
       if (row.window && row.HasBytes())
-        windows.push_back({row.window->offset, WindowBytesOf(row.file_size)});
+        windows.push_back({row.window->offset, WholeBlocks(row.file_size)});
     }
     return windows;
   });

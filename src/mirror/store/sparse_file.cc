@@ -330,6 +330,12 @@ void SparseFile::DropUnclaimed() {
   }
 }
 
+Status SparseFile::FinishPunching() {
+  Status status = file_->FinishFreeing();
+  if (!status.ok()) DoubtHoles();
+  return status;
+}
+
 void SparseFile::DoubtHoles() {
   const MutexLock lock(mutex_);
   dirty_holes_ = true;
@@ -348,12 +354,7 @@ Status SparseFile::PunchHoles() {
   }
   std::ranges::sort(kept, {}, &format::ByteRange::offset);
   Status status;
-  if (kept.empty()) {
-    // A worker may have the file open, and would keep its blocks for as long as its query runs.
-    // The file goes even if this fails, as it can on a full disk.
-    std::ignore = file_->PunchHole(0, RoundUp(footer_range_.end()));
-    status = file_->Remove();
-  }
+  if (kept.empty()) status = file_->Free(footer_range_.end());
   uint64_t free_from = 0;
   for (const format::ByteRange& range : kept) {
     // Only whole blocks: zeroing part of one would free nothing, and rewrite a neighbour's bytes.

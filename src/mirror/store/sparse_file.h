@@ -152,6 +152,8 @@ class SparseFile {
   // The two halves of freeing space. Between them the caller settles the database.
   void DropUnclaimed();
   Status PunchHoles();
+  // It must follow PunchHoles for a file in a segment. Call that for many files first.
+  Status FinishPunching();
   // Has the next PunchHoles free whatever a crash may have left in its holes.
   void DoubtHoles();
 

@@ -149,16 +149,15 @@ Status Janitor::Scan() {
   if (!entries.ok() && entries.error().code != Code::kNotFound) return entries.error();
   std::unordered_set<std::string> strays;
   if (entries.ok()) strays.insert(entries->begin(), entries->end());
-  std::map<SegmentName, std::vector<FileRow>> segments;
+  LACUNA_ASSIGN(std::set<SegmentName> segments, presence_.ListSegments());
   for (const std::string& entry : strays) {
-    if (const std::optional<SegmentName> name = SegmentName::Parse(entry)) segments[*name];
+    if (const std::optional<SegmentName> name = SegmentName::Parse(entry)) segments.insert(*name);
   }
   std::unordered_set<int64_t> in_segments;
-  LACUNA_ASSIGN(std::vector<FileRow> with_windows, presence_.ListWindows());
-  for (FileRow& row : with_windows) {
-    if (!row.window) continue;
-    in_segments.insert(row.key);
-    segments[{row.name.table, row.window->segment}].push_back(std::move(row));
+  for (const SegmentName& name : segments) {
+    LACUNA_ASSIGN(const std::vector<FileRow> windows, presence_.ListWindows(name));
+    for (const FileRow& row : windows) in_segments.insert(row.key);
+    LACUNA_TRY(ScanSegment(name, windows));
   }
   for (const FileRow& row : rows) {
     if (in_segments.contains(row.key)) continue;
@@ -171,7 +170,6 @@ Status Janitor::Scan() {
     }
   }
   for (const std::string& entry : strays) LACUNA_TRY(files_.RemoveIfStray(entry));
-  for (const auto& [name, windows] : segments) LACUNA_TRY(ScanSegment(name, windows));
   return {};
 }
 
@@ -197,7 +195,7 @@ Status Janitor::ScanSegment(const SegmentName& name, std::span<const FileRow> ro
   const uint64_t index_bytes = rows.size() / kWindowsPerIndexBlock * kBlockBytes;
   if (stat().allocated_bytes <= recorded_bytes + index_bytes) return {};
   for (const FileRow& row : rows) {
-    if (row.HasBytes() && row.allocated_bytes < WindowBytesOf(row.file_size))
+    if (row.HasBytes() && row.allocated_bytes < WholeBlocks(row.file_size))
       LACUNA_TRY(Inspect(row.name, Holes::kInDoubt));
   }
   return {};
