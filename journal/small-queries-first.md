@@ -23,7 +23,8 @@ own downlink: 17 ms at the median and 47 at p99, against under 1 ms in its uplin
   queue, so the round trips then measured are other queues'. They are added to the windows, and fade with a half-life of a second.
   If the dip came from a lack of chunks, round trips are short and nothing widens.
 - **The cores.** The pool stops the workers of long queries with `SIGSTOP` while a new query is under 50 ms old, for at most half of
-  the time. `SCHED_IDLE` or `nice` would also yield to every other program.
+  the time. `SCHED_IDLE` or `nice` would also yield to every other program. [Idle priority with a watcher](idle-priority.md) has since
+  replaced this wherever the host may use it.
 - **The disk.** A fill of up to 4 MiB has its own queue for hashing and writing. Its gain was not measured apart.
 
 ## Results
