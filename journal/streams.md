@@ -44,6 +44,7 @@ high priority. Each row is one run, so the counts are firmer than the times. Pai
 | Streams and relays, with four updates a second | 0.3 | 132, 129 | 0.70, 0.91 |
 | And an update lists only the pages that are new | 0.3 | 106, 99 | |
 | And the follower rests while frames serve the readers | 0.14 | 88, 81 | 0.72, 0.66 |
+| And a host appends small files to shared segments | 0.05 | 65, 66 | 0.54, 0.57 |
 
 The far host's 122 ms in the first row bought only two updates a second. A host now also sends about four head checks a second on its stream.
 The origins used 10.7 ms for each append before, and 10.4 ms after.
@@ -53,10 +54,10 @@ is paused or cut off costs two, since the first is spent finding out.
 
 ## What stops the rest
 
-Receiving, hashing and syncing ten frames, and totalling four updates, need about 30 ms a second. Of a host's 88 ms, the worker takes 40 for the
-queries. Over half of the daemon's 46 goes to storing the small files.
+Receiving, hashing and syncing ten frames, and totalling four updates, need about 30 ms a second. The worker takes about half of a host's time for the
+queries. Three fifths of the daemon's goes to checking and storing the small files, and nearly half of that to SQLite.
 
-A write is confirmed after 0.41 s at p99 on that machine. It then waits up to 0.25 s for the subscription's next turn, and the update takes about
+A write is confirmed after 0.3 to 0.4 s at p99 on that machine. It then waits up to 0.25 s for the subscription's next turn, and the update takes about
 0.06 s. So the rest of the delay is in the commit, and streams cannot shorten it.
 
 ## What stays
@@ -77,6 +78,9 @@ A query's own head check is still a request. The origin counts those requests to
 - The simulator found four mistakes in the relays. A complaint that crossed a change of parent blamed the new parent, so it now names the relay.
   A second failure overwrote the number of the first missing frame. "After frame 0" meant both "from the start" and "from now". Trees that a failure had
   split never joined again, so the uplink kept carrying two copies.
+- I took three complaints in a row to mean that a host is cut off from the others, and had it read from the origin. On a busy machine every relay is
+  late now and then, so soon every host did: 45 far hosts took 13 MB a second over the uplink. Now a complaint counts only if the relay never
+  brought a frame. In the simulator, with 60 hosts that each stop for a tenth of the time, that takes 48 copies down to 12.
 
 ## Known costs
 

@@ -6,6 +6,7 @@ site. It needs root. The last line is JSON, whose rates are for one host and one
   requests, stream_checks  requests to origins, and head checks that went on a stream instead
   cpu_ms                   processor time of the daemon and its workers
   p50_s, p99_s             from when a write was due to the first answer that has it
+  frames                   that the origins sent, to all hosts together
   uplink_kb                what crossed to the far site, for all its hosts together
 
 Exit code 1 means a wrong answer or a crash.
@@ -164,6 +165,7 @@ class Play(contextlib.ExitStack):
         return meters | {
             "requests": total("requests_total", role="host"),
             "stream_checks": total("stream_head_checks_total"),
+            "frames": total("frames_sent_total"),
             "uplink": self.wires.bytes_in()[FAR],
             "time": time.monotonic(),
         }
@@ -255,6 +257,7 @@ class Play(contextlib.ExitStack):
             "origins_cpu_ms_an_append": round(1000 * rates["origin"] / self.options.feeds, 1),
             "requests": round(rates["requests"] / len(records), 2),
             "stream_checks": round(rates["stream_checks"] / len(records), 2),
+            "frames": round(rates["frames"]),
             "uplink_kb": round(rates["uplink"] / 1000),
         }
         for group in ("near", "far"):

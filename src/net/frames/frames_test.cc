@@ -39,7 +39,7 @@ TEST(StreamMessages, SurviveBeingCutAnywhere) {
       Pulse(),
       Listen{{{"t", {Columns{"a"}, 3}}, {"u", {}}}, "far", {"", 80}, true},
       Ask{1, "{}"},
-      Late{"t", 5, Address{"relay", 80}},
+      Late{"t", 5, Address{"relay", 80}, true},
       Heads{{{"t", token}, {"u", std::nullopt}}},
       Answer{1, "{}"},
       FrameOf(7),

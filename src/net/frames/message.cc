@@ -77,9 +77,12 @@ void Write(ByteWriter& out, const Late& late) {
   out.String(late.table);
   out.Varint(late.after);
   WriteAddress(out, late.blamed.value_or(Address()));
+  out.U8(late.had_served ? 1 : 0);
 }
 
-void Read(ByteReader& in, Late& late) { late = {ReadTable(in), in.Varint(), ReadRelay(in)}; }
+void Read(ByteReader& in, Late& late) {
+  late = {ReadTable(in), in.Varint(), ReadRelay(in), in.U8() != 0};
+}
 
 void Write(ByteWriter& out, const Heads& heads) {
   out.Varint(heads.tables.size());

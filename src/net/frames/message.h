@@ -70,6 +70,7 @@ struct Late {
   std::string table;
   uint64_t after = 0;
   std::optional<Address> blamed;  // The relay that should have brought them, unless it is new.
+  bool had_served = false;  // That relay brought earlier frames, so the host can reach relays.
   bool operator==(const Late&) const = default;
 };
 

@@ -37,7 +37,7 @@ void Receiver::On(const Parent& parent) {
   const auto found = tables_.find(parent.table);
   if (found == tables_.end()) return;
   Table& table = found->second;
-  table.relay = parent.relay;
+  if (std::exchange(table.relay, parent.relay) != parent.relay) table.has_served = false;
   if (table.failure) table.failure->blamed.reset();
   for (Awaited& awaited : table.awaited) awaited.of_this_relay = false;
 }
@@ -52,9 +52,10 @@ void Receiver::On(const Made& made, Deadline now) {
 bool Receiver::On(const FramePtr& frame, const std::optional<Address>& relay, Deadline now) {
   const auto found = tables_.find(frame->token().table);
   if (found == tables_.end() || (relay && relay != found->second.relay)) return false;
+  Table& table = found->second;
+  if (relay) table.has_served = true;
   // Only the origin's copy may replace one, which a relay may have forged.
   if (relay && window_.Has(frame->token())) return false;
-  Table& table = found->second;
   std::erase_if(table.awaited, [&](const Awaited& one) { return one.token == frame->token(); });
   table.last_number = frame->token().number;
   window_.Add(frame, now);
@@ -88,6 +89,7 @@ std::vector<Late> Receiver::TakeLate(Deadline now) {
       late.after = std::min(late.after, awaited.token.number - 1);
       if (is_due(awaited) && awaited.of_this_relay) late.blamed = table.relay;
     }
+    late.had_served = table.has_served;
     // The origin will name another. Until then, this one is neither heard nor blamed again.
     if (late.blamed) table.relay.reset();
     lates.push_back(std::move(late));

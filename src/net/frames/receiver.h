@@ -54,6 +54,7 @@ class Receiver {
   };
   struct Table {
     std::optional<Address> relay;
+    bool has_served = false;  // That relay has brought a frame.
     uint64_t last_number = 0;
     std::deque<Awaited> awaited;  // Oldest first.
     std::optional<Late> failure;  // Of a relay, which the origin has yet to be told of.

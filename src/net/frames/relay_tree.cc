@@ -37,12 +37,13 @@ void RelayTree::Leave(Member member, Deadline now) {
   for (const Member child : children) Move(child, FindParent(child, now));
 }
 
-void RelayTree::Complain(Member member, const Address& parent, Deadline now) {
+void RelayTree::Complain(Member member, const Address& parent, bool had_served, Deadline now) {
   const auto found = nodes_.find(member);
   if (found == nodes_.end() || ParentOf(member) != parent) return;
   Node& node = found->second;
   if (node.parent) nodes_.at(*node.parent).suspect_until = now + kSuspectFor;
-  node.complaints = now > node.root_until + kForgivenAfter ? 1 : node.complaints + 1;
+  if (had_served || now > node.root_until + kForgivenAfter) node.complaints = 0;
+  ++node.complaints;
   node.root_until = now;
   if (node.complaints > kFreeComplaints) {
     const unsigned doublings = std::min(node.complaints - kFreeComplaints - 1, kDoublingsMax);

@@ -29,9 +29,10 @@ class RelayTree {
   // Its children get other parents.
   void Leave(Member member, Deadline now);
   // The member's parent has failed it. That one gets no new children for a while, and the member
-  // gets another. A member that keeps complaining stays a root, for longer each time. It does
-  // nothing if the member has been given another parent meanwhile.
-  void Complain(Member member, const Address& parent, Deadline now);
+  // gets another. A member that gets nothing from several parents in a row is probably cut off, and
+  // stays a root, for longer each time. It does nothing if the member has been given another parent
+  // meanwhile.
+  void Complain(Member member, const Address& parent, bool had_served, Deadline now);
   // Moves smaller trees into larger ones, as far as they fit. Call it about once a second.
   void Tidy(Deadline now);
 

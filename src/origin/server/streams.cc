@@ -279,7 +279,7 @@ class Streams::Session final : public frames::Party {
     sender_.Resend(late.table, late.after);
     if (!late.blamed) return;
     frames::RelayTree& tree = streams_.tables_.at(late.table).trees.at(site_);
-    tree.Complain(id_, *late.blamed, Clock::now());
+    tree.Complain(id_, *late.blamed, late.had_served, Clock::now());
     streams_.TellMovedLocked(late.table, tree);
   }
 

@@ -180,7 +180,7 @@ class Site {
           if (MayRead(number)) tree_.Join(number, listen->relays_at, now_);
         } else if (const auto* const late = std::get_if<Late>(&*message)) {
           connection.sender.Resend(kTable, late->after);
-          if (late->blamed) tree_.Complain(number, *late->blamed, now_);
+          if (late->blamed) tree_.Complain(number, *late->blamed, late->had_served, now_);
         }
       }
     }

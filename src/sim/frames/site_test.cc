@@ -56,6 +56,21 @@ TEST(FramesAtASite, ComeFromTheOriginWhenARelayFails) {
   }
 }
 
+// Every host stops for 0.2 s once in 2 s, as on a machine that is short of processors.
+TEST(FramesAtASite, StayOffTheUplinkThoughEveryHostIsBusy) {
+  Scenario scenario{.hosts = 60, .round_trip = 40ms, .length = 30s};
+  std::mt19937 random(1);
+  for (size_t host = 0; host < scenario.hosts; ++host) {
+    for (Duration at{}; at < scenario.length; at += 2s) {
+      scenario.faults.push_back({Kind::kPause, host, at + (1ms * (random() % 1800)), 200ms});
+    }
+  }
+  const Outcome outcome = frames::Run(scenario);
+  // A host has up to two relays above it, and each is stopped for a tenth of the time.
+  EXPECT_LT(outcome.copies_over_uplink, 15);
+  EXPECT_TRUE(std::ranges::all_of(outcome.hosts, &Outcome::Host::has_the_last));
+}
+
 TEST(FramesAtASite, SkipForAStalledReaderWhichCostsNobodyMemoryOrTime) {
   for (const size_t relaying_hosts : {0, 1}) {
     const Scenario scenario{.hosts = 10,
