@@ -28,14 +28,14 @@ admits a loss, a wrong result or a leak under default settings as a bug. These v
 | 8, 70 | Decoders and workers are confined even without Landlock, and have no key | Disks are not encrypted, which would be a feature |
 | 20 | A window can be retried | The run after an interrupted `drop` needs a flag |
 | 22 | A batch has at most 65,536 rows | `to_polars()` has several chunks, which changes no value |
-| 39 | An answer that has begun goes on by a plan that spills | Not if its floats would round otherwise, or answers crowd each other |
+| 39 | An answer that has begun goes on by a plan that spills | Not if answers crowd each other. Its floats [now round alike](frames-that-repeat.md). |
 | 49 | [A corrected row keeps its place](corrected-rows-in-place.md) | Not through every later sort |
 | 15 | A union's top rows need the same chunks again | A narrowed join of three tables can be refused offline |
 | 38 | The checker's gate and a stuck probe, which refused reads of a bucket | One run with a bucket still fails, since repair does not settle in time |
 | 47 | A take-over, a copy at another address, and a copy of folders | An image of the disks at the same addresses can delete the original's objects |
 | 52 | `lost` names filter files | Three copies can all be lost at once |
 | 51 | A checkpoint's files go by their commits | Unless the log has lost those |
-| 66 | `first`, `last`, `list` and [sums of floats](exact-sums.md) repeat | A moving frame rounds otherwise when it spills. The rest is the meaning of those functions. |
+| 66 | `first`, `last`, `list` and [sums of floats](exact-sums.md) repeat | So does [a moving frame](frames-that-repeat.md), spilled or not. The rest is the meaning of those functions. |
 
 ## Still bugs
 

@@ -58,7 +58,6 @@ def test_an_answer_is_not_made_of_two_runs_that_differ(answer):
         answer(f"SELECT epoch_ms(ts) FROM t WHERE random() < 0.2 {BARS}")
 
 
-@pytest.mark.xfail(strict=True, raises=OutOfMemory, reason="the next plan rounds otherwise")
 def test_long_frames_of_floats_spill(answer):
     sql = """SELECT stddev_pop(px) OVER w FROM t
         WINDOW w AS (PARTITION BY sym ORDER BY ts RANGE INTERVAL 1 DAY PRECEDING)"""
