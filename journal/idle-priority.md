@@ -29,7 +29,7 @@ Idle priority has three dangers, and `base/deference.h` has an answer to each.
 
 - **It yields to every other program.** A watcher reads the threads' times every 50 ms. If they waited for cores twice running while bulk work had
   under 60% of them, it gives the priority back for a while. One look was not enough: it fired at the start of a herd, when threads wake on the same core.
-  A thread that only measures its own lateness would not do, since the scheduler serves an idle thread promptly as long as it mostly sleeps.
+  A thread that only measures its own lateness should not do, since the scheduler serves an idle thread promptly as long as it mostly sleeps.
 - **A thread can't return without a right.** So a node that lacks it never leaves its priority, and stops long queries as before.
 - **An idle thread may hold a lock.** Whole threads of the daemon can't be idle: those that receive and store take the scheduler's lock and the mirror's.
   So a thread is idle only inside a *section* that hashes, or encrypts or decrypts and calls its own socket. That costs two system calls for about 256 KB. A long

@@ -43,7 +43,9 @@ would need a second flag as its way on.
   overlapped.
 - A recorder that starts `current.parquet` again needs `--growing`. Without it that file stays where it first was, as any
   changed file does. If it closes the file by renaming, and a sync has seen its last bytes, the next sync is refused and names the flag.
-- A Delta `MERGE` into a table without partitions may write a late correction and new rows into one file. Release 0.5.0 read the
+- A new file can only take the place of one that leaves or changes. So if its name sorts before an unchanged file, it goes last, even in a
+  series that is otherwise numbered again.
+- A Delta `MERGE` into a table without partitions writes a late correction and new rows into one file, at least with delta-rs. Release 0.5.0 read the
   bounds and put that file last, so the newest row was last and the corrected day came after later days. Now the day keeps its place
   and the new rows come early. No place is right for such a file, and the log does not say which rows are new.
 - A commit that removes an old day and adds a new one, in a table without partitions, puts the new day first. Nothing in the log

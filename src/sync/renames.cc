@@ -86,10 +86,10 @@ class Finder {
     } else if (SeriesOf(old) != SeriesOf(file.name)) {
       // As after `mv a.fixed a`, which corrects `a`.
       if (had_name && !arriving_ids_.contains(held_.at(file.name))) return;
-    } else if (had_name || changed_.contains(old)) {
-      // Numbering keeps files in order, so these bytes are equal by chance.
-      if (PassesAFile(file, old)) return;
+    } else if (!PassesAFile(file, old)) {
       renumbered_[SeriesOf(file.name)][ranks_.at(file.name)] = file.name;
+    } else if (had_name || changed_.contains(old)) {
+      return;  // Numbering keeps files in order, so these bytes are equal by chance.
     }
     renames_.places[file.name] = old;
     equal.pop_front();

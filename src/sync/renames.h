@@ -1,7 +1,7 @@
 // Which of a plain folder's files are old files under new names. Only names and ids count.
 //
 // A file that arrives with the bytes that another name had, and has no longer, is that file
-// renamed. If one of the two names stays in use, the folder can mean three things:
+// renamed. The files that arrive with it depend on what the folder means:
 //
 // - A job has numbered its files again, as from p1 p2 to p0 p1. The names differ only in their
 //   numbers. The other new files of that series stand among the renamed ones, by name.

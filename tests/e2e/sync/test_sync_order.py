@@ -242,6 +242,8 @@ RENUMBERED = {
     "down with an earlier file": [parts(2, 2, 3), parts(0, 1, 2, 3)],
     "up before another file": [parts(0, 1, 2, 3) | {"z": 9}, parts(1, 1, 2, 3) | {"z": 9}],
     "a backfill before another file": [parts(0, 3, 4) | {"z": 9}, parts(0, 1, 2, 3, 4) | {"z": 9}],
+    "to new names, with files between": [parts(0, 2, 4), parts(8, 1, 2, 3, 4, 5)],
+    "up, with a file before each": [parts(0, 2, 4), parts(1, 1, 2, 3, 4)],
     "a window": [parts(0, 1, 2, 3), parts(0, 2, 3, 4), parts(0, 4, 5, 6)],
     "letters": [{"b": 1, "c": 2, "d": 3}, {"a": 1, "b": 2, "c": 3}],
     "folders": [{"1/p": 1, "2/p": 2}, {"0/p": 1, "1/p": 2}],
