@@ -18,8 +18,8 @@ hash of the chunks' hashes and of all that is done to their rows.
 | Where? | In the daemon's memory, by user, and [saved now and then](#across-a-restart) | Workers are replaced often, and can open no file |
 
 The same code runs with `reuse = false`, which is why the bits are the same. A piece is kept if it is under 2% of its
-chunks, or under 25% near either end of the scan, where the next append or bound will need it. The fill still names every
-chunk, so eviction, following, limits and pins see no difference.
+chunks, or under 25% near either end of the scan, where the next append or bound will need it. The fill names every
+chunk that no [standing claim](standing-claims.md) covers, so eviction, following, limits and pins see no difference.
 
 ## The top N rows
 
@@ -148,7 +148,6 @@ slower refresh. It needs a mark for each recipe, and is not built.
 - A join on several keys, or with several matches for a row, is the engine's. Explain foresees no reuse through a join, or
   for a top-N that needs a probe.
 - A query that gives up for its many groups first wastes part of a row group on each thread. The next one does not.
-- The cost of a reused query still grows with its files, since their footers are listed and their chunks marked as used.
 
 ## Details as of 0.2.0
 

@@ -21,9 +21,9 @@ void QueryClaims::Forgo() {
   sent_.clear();
 }
 
-void QueryClaims::KeepApart() {
+void QueryClaims::OnlyLook() {
   const MutexLock lock(mutex_);
-  apart_ = true;
+  only_looks_ = true;
 }
 
 mirror::ClaimHolder* QueryClaims::Holder() {
@@ -55,27 +55,26 @@ void QueryClaims::NoteChunks(std::span<const format::FileChunks> needs) {
   }
 }
 
-Digest QueryClaims::OwnKey(const Digest& key) const {
+Digest QueryClaims::OwnKey(const Digest& key, mirror::Purpose purpose) const {
   ByteWriter out;
   out.Hash(key);
   out.U64(user_);
-  out.U8(static_cast<uint8_t>(purpose_));
-  out.U8(apart_ ? 1 : 0);
+  out.U8(static_cast<uint8_t>(purpose));
   return Sha256(out.view());
 }
 
 std::vector<Digest> QueryClaims::ReadKeys(ByteReader& in) const {
   std::vector<Digest> keys = ReadDigests(in);
-  for (Digest& key : keys) key = OwnKey(key);
+  for (Digest& key : keys) key = OwnKey(key, purpose_);
   return keys;
 }
 
 QueryClaims::Sent QueryClaims::ReadClaims(ByteReader& in) const {
-  Sent sent{std::string(in.String()), OwnKey(in.Hash()), ReadKeys(in), {}};
+  Sent sent{std::string(in.String()), OwnKey(in.Hash(), purpose_), ReadKeys(in), {}};
   if (!format::CheckTableName(sent.table).ok()) in.Reject();
   while (!in.rest().empty()) {
     mirror::ClaimDraft& draft = sent.drafts.emplace_back();
-    draft.key = OwnKey(in.Hash());
+    draft.key = OwnKey(in.Hash(), purpose_);
     draft.note = in.String();
     for (const Digest& page : ReadDigests(in)) draft.page = page;
     for (const Digest& id : ReadDigests(in)) draft.files.push_back({.id = id});
@@ -84,9 +83,16 @@ QueryClaims::Sent QueryClaims::ReadClaims(ByteReader& in) const {
   return sent;
 }
 
+std::optional<std::string> QueryClaims::Find(const Digest& key) {
+  if (Holder() == nullptr) return std::nullopt;
+  std::optional<std::string> note = holder_->Find(OwnKey(key, purpose_));
+  return note || !only_looks_ ? note : holder_->Find(OwnKey(key, mirror::Purpose::kQuery));
+}
+
 bool QueryClaims::RelyOn(ByteReader& in) {
   MutexLock lock(mutex_);
   const std::vector<Digest> keys = ReadKeys(in);
+  if (only_looks_) return true;
   auto extent = Holder() != nullptr ? holder_->Use(keys) : std::nullopt;
   if (!extent) return false;
   relied_on_ += {extent->chunks, extent->bytes};
@@ -109,14 +115,14 @@ bool QueryClaims::Answer(Kind kind, ByteReader& in, ByteWriter& reply) {
   const MutexLock lock(mutex_);
   mirror::ClaimHolder* const holder = Holder();
   if (kind == Kind::kFindClaims) {
-    for (const Digest& key : ReadKeys(in)) {
-      const std::optional<std::string> note = holder != nullptr ? holder->Find(key) : std::nullopt;
+    for (const Digest& key : ReadDigests(in)) {
+      const std::optional<std::string> note = Find(key);
       reply.U8(note ? 1 : 0);
       if (note) reply.String(*note);
     }
   } else if (kind == Kind::kClaim) {
     Sent sent = ReadClaims(in);
-    if (holder != nullptr && in.done()) sent_.push_back(std::move(sent));
+    if (holder != nullptr && !only_looks_ && in.done()) sent_.push_back(std::move(sent));
   }
   return in.done();
 }

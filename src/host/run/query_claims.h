@@ -9,6 +9,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -32,9 +33,10 @@ class QueryClaims {
 
   // From now on the run finds no claim, and makes none.
   void Forgo();
-  // Call it first, if the follower won't hear of the run's fills. A run that it does hear of must
-  // not pass over files that only such a run has read.
-  void KeepApart();
+  // Call it first, if the follower won't hear of the run's fills. The run then finds the claims of
+  // any purpose, but counts no use of them. It makes none, or a later run would pass over files of
+  // which the follower has never heard.
+  void OnlyLook();
 
   void NoteFooters(const std::string& table, std::span<const format::FooterPtr> footers);
   void NoteChunks(std::span<const format::FileChunks> needs);
@@ -56,9 +58,10 @@ class QueryClaims {
 
   // Null if the run does without claims.
   mirror::ClaimHolder* Holder() LACUNA_REQUIRES(mutex_);
-  Digest OwnKey(const Digest& key) const LACUNA_REQUIRES(mutex_);
-  std::vector<Digest> ReadKeys(ByteReader& in) const LACUNA_REQUIRES(mutex_);
-  Sent ReadClaims(ByteReader& in) const LACUNA_REQUIRES(mutex_);
+  Digest OwnKey(const Digest& key, mirror::Purpose purpose) const;
+  std::vector<Digest> ReadKeys(ByteReader& in) const;
+  Sent ReadClaims(ByteReader& in) const;
+  std::optional<std::string> Find(const Digest& key) LACUNA_REQUIRES(mutex_);
   bool RelyOn(ByteReader& in);
 
   mirror::Mirror& mirror_;
@@ -68,7 +71,7 @@ class QueryClaims {
 
   mutable Mutex mutex_;
   bool forgone_ LACUNA_GUARDED_BY(mutex_) = false;
-  bool apart_ LACUNA_GUARDED_BY(mutex_) = false;
+  bool only_looks_ LACUNA_GUARDED_BY(mutex_) = false;
   std::unique_ptr<mirror::ClaimHolder> holder_ LACUNA_GUARDED_BY(mutex_);
   // By table and id, once there is a holder.
   std::map<std::string, std::unordered_map<Digest, mirror::ClaimedFile>> asked_

@@ -68,14 +68,14 @@ QuerySource::QuerySource(const Parts& parts, Versions& versions, Activity& activ
   versions.GiveWayIf([&workers = parts.workers] { return workers.HasQueue(); });
 }
 
-// A run that only fetches or computes ahead has no release.
+// A run that fetches ahead has no release.
 QuerySource::~QuerySource() {
   if (options_.purpose != mirror::Purpose::kQuery) claims_.Make();
 }
 
 void QuerySource::HideFromFollower() {
   hidden_from_follower_ = true;
-  claims_.KeepApart();
+  claims_.OnlyLook();
 }
 
 Result<Standing> QuerySource::Await(Standing least) {

@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 from harness.host_client import HostConnection
+from support.following import Hours, rest
 from support.reuse import reusing_and_afresh, save
 
 FILE_ROWS = 60
@@ -136,6 +137,25 @@ def test_chunks_that_are_passed_over_count_as_used(make_cluster, tmp_path):
     host.run("evict", "--all", f"--keep={host.status()['disk_bytes'] * 3 // 4}")
     assert host.status()["held_chunks"] < held
     assert host.query(TOTALS)["stats"]["bytes_fetched"] == 0
+
+
+@pytest.mark.parametrize("stated", [False, True])
+def test_a_host_goes_on_following_a_query_that_passes_over_its_history(cluster, stated):
+    hours = Hours(cluster)
+    for _ in range(6):
+        hours.append()
+    sql = "SELECT sum(a), count(*) FROM t"
+    if stated:
+        cluster.host.run("follow", sql)
+    cluster.host.query(sql)
+    for turn in range(12):
+        hours.append()
+        follows = stated or turn >= 4
+        hours.followed(cluster.host) if follows else rest(cluster.host)
+        answer = cluster.host.query(sql)
+        assert answer["rows"][0][0] == sum(rows["a"].to_numpy().sum() for rows in hours.published)
+        assert chunks_listed(answer) <= 60
+        assert not follows or answer["stats"]["bytes_fetched"] == 0
 
 
 def test_a_fetch_lists_only_what_is_new(cluster, tmp_path):
