@@ -49,6 +49,9 @@ high priority. Each row is one run, so the counts are firmer than the times. Pai
 The far host's 122 ms in the first row bought only two updates a second. A host now also sends about four head checks a second on its stream.
 The origins used 10.7 ms for each append before, and 10.4 ms after.
 
+With 5 near and 45 far hosts at a load of about 35, a host used 75 ms. The p99 was 0.57 s near and 0.91 s far, and the uplink carried 1.2 MB a second,
+against 0.43 for one host. In another run the busiest relay was paused midway, and those figures were 0.55 s, 0.60 s and 3.8 MB.
+
 In the simulator, 1,000 hosts take one copy of each frame over the uplink. A relay that dies or lies costs its children one round trip. One that
 is paused or cut off costs two, since the first is spent finding out.
 
@@ -86,4 +89,5 @@ A query's own head check is still a request. The origin counts those requests to
 
 - A relay that leaves pieces out is not blamed. Its children fetch them from the origins, as they did before streams.
 - An origin cannot tell a bad relay from a child with a bad link, so such a child makes sound relays suspect for 30 s.
+- If a whole site is starved of processors, every relay is late, and most hosts read from the origin. At a load of 290 on 32 cores, 45 hosts took 18 MB a second.
 - A relay listens on a port that the system picks. Behind a firewall, every host takes its frames from the origins.
