@@ -38,26 +38,32 @@ bool WasSeen(const BackupIndex& index, const format::Token& token) {
 }  // namespace
 
 Status CheckCanCatchUp(const BackupIndex& index, const Heads& heads, const std::string& table) {
+  std::string obstacle;
+  bool is_shared = false;
   for (const auto& [commit, parts] : CommitsAfter(index, heads)) {
-    const auto own = std::ranges::find(parts, table, [](auto* part) { return part->token.table; });
-    if (own == parts.end()) continue;
+    if (std::ranges::count(parts, table, [](auto* part) { return part->token.table; }) == 0)
+      continue;
+    is_shared = is_shared || parts.size() > 1;
     for (const net::Version* part : parts) {
-      const std::string& name = part->token.table;
-      if (!part->expired && heads.at(name) > 0) continue;
-      return Fail(
-          Code::kConflict, Reason::kTableExists,
-          "the tier has {} up to version {}, and can't be brought up to date, since {}", table,
-          heads.at(table),
-          part->expired
-              ? std::format("the backup lacks {}@{}, which has expired or been dropped; restore it "
-                            "onto an empty tier, and back up more often than versions expire",
-                            name, part->token.number)
-              : std::format("a later commit is also to {0}, which the tier lacks; restore {0} by "
-                            "its name first",
-                            name));
+      const auto& name = part->token.table;
+      if (!obstacle.empty()) break;
+      if (part->expired) {
+        obstacle = std::format(
+            "the backup lacks {}@{}, which has expired or been dropped; restore it onto an empty "
+            "tier, and back up more often than versions expire",
+            name, part->token.number);
+      } else if (heads.at(name) == 0) {
+        obstacle = std::format(
+            "a later commit is also to the backup's {0}, which the tier lacks; restore {0} by its "
+            "name first, or name only {1}",
+            name, table);
+      }
     }
   }
-  return {};
+  if (obstacle.empty()) return {};
+  return Fail(Code::kConflict, is_shared ? Reason::kOtherHistory : Reason::kTableExists,
+              "the tier has {} up to version {}, and it can't be brought up to date, since {}",
+              table, heads.at(table), obstacle);
 }
 
 Status CatchUp(net::Tier& tier, const BackupIndex& index, Heads& heads,

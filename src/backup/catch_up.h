@@ -17,6 +17,8 @@ namespace lacuna::backup {
 using Heads = std::map<std::string, uint64_t>;
 
 // Fails with kConflict unless the tier can be given each of the table's versions after its head.
+// The reason is kOtherHistory if some are shared with other tables, which would have halves of
+// those commits if this one alone stayed behind.
 Status CheckCanCatchUp(const BackupIndex& index, const Heads& heads, const std::string& table);
 
 // The stage for the uploads of such a table. A commit ends the stage that it names, so only that

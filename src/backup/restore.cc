@@ -261,7 +261,7 @@ class Restorer {
       LACUNA_ASSIGN(theirs_[table], FindCounterpart(tier_, versions));
     }
     LACUNA_TRY(JudgeHalvesWithTier());
-    LACUNA_TRY(CheckAllCanCatchUp());
+    LACUNA_TRY(JudgeTablesBehind());
     BackupOutcome outcome;
     for (auto& [table, counterpart] : theirs_) {
       Versions& versions = index_.tables.at(table);
@@ -336,11 +336,14 @@ class Restorer {
     return heads;
   }
 
-  // One table that stayed behind could leave the others with halves of commits, so it stops all.
-  Status CheckAllCanCatchUp() const {
-    for (const auto& [table, counterpart] : theirs_) {
-      if (counterpart.head > 0 && counterpart.verdict)
-        LACUNA_TRY(CheckCanCatchUp(index_, TheirHeads(), table));
+  // A table that stays behind stops the others only if it shares commits with some.
+  Status JudgeTablesBehind() {
+    const Heads heads = TheirHeads();
+    for (auto& [table, counterpart] : theirs_) {
+      if (counterpart.head == 0 || counterpart.head >= index_.tables.at(table).size()) continue;
+      const Status can = CheckCanCatchUp(index_, heads, table);
+      if (!can && can.error().reason == Reason::kOtherHistory) return can;
+      if (counterpart.verdict) counterpart.verdict = can;
     }
     return {};
   }

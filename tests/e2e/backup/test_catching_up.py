@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.publishing import heads, listing, refusal, values, write
+from support.publishing import heads, listing, values, write
 
 
 @pytest.fixture(params=[1, 3], ids=["lone", "tier"])
@@ -73,14 +73,16 @@ def test_a_copy_with_a_commit_of_its_own_is_left_as_it_is(cluster, copy, tmp_pat
     assert heads(copy) == {"t": own, "u": heads(cluster)["u"]}
 
 
-def test_a_version_that_the_backup_lacks_stops_it(cluster, copy, tmp_path):
+def test_a_version_that_the_backup_lacks_stops_only_its_table(cluster, copy, tmp_path):
     before = heads(copy)
     for x in (3, 4):
         cluster.publish("t", write(tmp_path / f"{x}.parquet", x=[x], y=[0]))
     cluster.run("expire", "t", "--older-than=0", "--keep-last=1")
+    later = cluster.publish("u", tmp_path / "3.parquet")
     cluster.run("backup", tmp_path / "vault")
-    assert "lacks t@2" in refusal(copy, "restore", tmp_path / "vault")
-    assert heads(copy) == before
+    done = copy.run("restore", tmp_path / "vault", check=False)
+    assert done.returncode == 1 and "lacks t@2" in done.stderr
+    assert heads(copy) == before | {"u": later}
 
 
 def test_it_shows_no_half_of_a_commit_with_a_new_table_unasked(cluster, copy, tmp_path):
@@ -92,3 +94,14 @@ def test_it_shows_no_half_of_a_commit_with_a_new_table_unasked(cluster, copy, tm
     assert "restore v by its name first" in copy.update().stderr and heads(copy) == before
     assert copy.update("v").returncode == 0
     assert copy.update().returncode == 0 and heads(copy) == heads(cluster)
+
+
+def test_nor_of_a_commit_with_a_table_that_has_gone_its_own_way(cluster, copy, tmp_path):
+    copy.publish("t", write(tmp_path / "own.parquet", x=[9], y=[0]))
+    before = heads(copy)
+    for table in ("t", "u"):
+        row = write(tmp_path / "3.parquet", x=[3], y=[0])
+        cluster.run("publish", table, row, "--stage", tmp_path / table)
+    cluster.run("commit", tmp_path / "t", tmp_path / "u")
+    assert "name only u" in copy.update().stderr and heads(copy) == before
+    assert copy.update("u").returncode == 0 and heads(copy)["u"] == heads(cluster)["u"]

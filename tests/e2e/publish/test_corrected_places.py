@@ -361,3 +361,21 @@ def test_rows_since_does_not_lose_a_corrections_place_in_a_resort(desk):
     done = desk.cluster.host.run("query", f"FROM rows_since('{desk.table}', 1)", check=False)
     assert done.returncode == 1 and "can no longer be told" in done.stderr
     assert desk.rows("SELECT list(id ORDER BY id) FROM changes_since('@', 1)") == [([1, 2],)]
+
+
+@pytest.mark.parametrize("upkeep", ["erase @", "compact @", "compact @ --sort-by ts"])
+def test_a_reload_in_the_place_of_corrections_is_new_and_keeps_that_place(desk, upkeep):
+    hours(desk, "a.parquet", "b.parquet", "c.parquet", "d.parquet")
+    correct(desk, "fix.parquet", *range(11, 3, -1))
+    seen = desk.token().split("@")[1].split("-")[0]
+    for name, ids in (("x.parquet", [52, 51]), ("y.parquet", [50])):
+        desk.write(f"again/{name}", id=ids, sym=["A"] * len(ids), ts=[1] * len(ids), px=ids)
+    desk.publish("./again --replace-where ts=1")
+    assert desk.rows(f"SELECT list(id) FROM rows_since('@', {seen})") == [([52, 51, 50],)]
+    desk.run(upkeep)
+    assert desk.column("id") == [0, 1, 2, 3, 52, 51, 50, *range(8, 16)]
+    upsert(desk, "next.parquet", id=[52], sym=["A"], ts=[1], px=[0])
+    for ts, ids in ((2, [60]), (0, [40]), (1, [53, 54])):
+        new = desk.write(f"{ts}.parquet", id=ids, sym=["A"] * len(ids), ts=[ts] * len(ids), px=ids)
+        desk.publish(f"{new} --replace-where ts={ts}")
+    assert desk.column("id") == [40, 53, 54, 60, 12, 13, 14, 15]
