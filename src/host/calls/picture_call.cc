@@ -2,6 +2,8 @@
 // tree that this host does not hold is drawn as holes.
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <unordered_map>
 #include <utility>
 
@@ -31,6 +33,10 @@ class Painter {
         width_(std::min(width, row_groups_)),
         held_(root.columns.size(), std::vector<uint64_t>(width_)) {
     for (const mirror::FilePresence& file : files) files_.emplace(file.id, &file);
+    for (const format::Column& column : root_.columns) {
+      column_changes_.insert(column.added_at);
+      for (const auto& name : column.stored_names) column_changes_.insert({name.since, name.until});
+    }
     if (root_.tree.files && width_ > 0) FindFiles(*root_.tree.files, 0);
   }
 
@@ -94,18 +100,31 @@ class Painter {
     }
   }
 
-  // An excerpt with every column of which the file has a chunk held. Loading a file's own takes
-  // time for each chunk, so it may be that of another file with the same layout.
-  format::FooterPtr ColumnsOf(const mirror::FilePresence& file) {
+  // For each of the table's columns, the one of a file that supplies it, if that has a chunk held.
+  using Suppliers = std::vector<std::optional<format::FileColumn>>;
+  using SuppliersPtr = std::shared_ptr<const Suppliers>;
+
+  // Loading a file's excerpt takes time for each chunk. So files share the result if they have one
+  // layout, and no column was added or renamed between the versions that wrote them.
+  SuppliersPtr SuppliersOf(const PlacedFile& placed) {
+    const mirror::FilePresence& file = *placed.presence;
+    const auto next_change = column_changes_.upper_bound(placed.entry.written_at);
+    const uint64_t era = next_change == column_changes_.end() ? 0 : *next_change;
     MutexLock lock(mutex_);
-    if (const auto known = layouts_.find(file.layout); known != layouts_.end())
+    if (const auto known = suppliers_.find({file.layout, era}); known != suppliers_.end())
       return known->second;
     lock.unlock();
-    format::FooterPtr excerpt = mirror_.GetExcerpt(root_.table, file.id, {});
+    // It has every column of which a chunk is held.
+    const format::FooterPtr excerpt = mirror_.GetExcerpt(root_.table, file.id, {});
+    if (excerpt == nullptr || excerpt->chunk_count() != file.map.size()) return nullptr;
+    auto suppliers = std::make_shared<Suppliers>();
+    for (const format::Column& column : root_.columns) {
+      const std::optional<uint32_t> at = format::SupplyingColumn(placed.entry, *excerpt, column);
+      suppliers->push_back(at ? std::optional(excerpt->columns()[*at]) : std::nullopt);
+    }
     lock.lock();
-    if (excerpt && layouts_.size() < kLayoutsMax)
-      layouts_.emplace(mirror::LayoutOf(*excerpt), excerpt);
-    return excerpt;
+    if (suppliers_.size() < kLayoutsMax) suppliers_[{mirror::LayoutOf(*excerpt), era}] = suppliers;
+    return suppliers;
   }
 
   // In how many of these row groups the column has a chunk held.
@@ -124,23 +143,22 @@ class Painter {
 
   void PaintFile(const PlacedFile& placed) {
     const mirror::FilePresence& file = *placed.presence;
-    const format::FooterPtr footer = ColumnsOf(file);
-    if (footer == nullptr || footer->leaf_count() != file.leaves ||
+    const SuppliersPtr suppliers = SuppliersOf(placed);
+    const auto is_outside = [&](const std::optional<format::FileColumn>& column) {
+      return column && column->first_leaf + column->leaf_count > file.leaves;
+    };
+    // The row has no checksum.
+    if (suppliers == nullptr || std::ranges::any_of(*suppliers, is_outside) ||
         placed.first_row_group + file.row_groups > row_groups_) {
       return;
-    }
-    std::vector<std::optional<uint32_t>> suppliers;
-    suppliers.reserve(root_.columns.size());
-    for (const format::Column& column : root_.columns) {
-      suppliers.push_back(format::SupplyingColumn(placed.entry, *footer, column));
     }
     const MutexLock lock(mutex_);
     for (uint64_t first = 0, end = 0; first < file.row_groups; first = end) {
       const uint64_t cell = CellOf(placed.first_row_group + first);
       end = std::min<uint64_t>(FirstOfCell(cell + 1) - placed.first_row_group, file.row_groups);
-      for (size_t column = 0; column < suppliers.size(); ++column) {
-        if (const std::optional<uint32_t>& supplier = suppliers[column])
-          held_[column][cell] += CountHeld(file, footer->columns()[*supplier], first, end);
+      for (size_t column = 0; column < suppliers->size(); ++column) {
+        if (const std::optional<format::FileColumn>& supplier = (*suppliers)[column])
+          held_[column][cell] += CountHeld(file, *supplier, first, end);
       }
     }
   }
@@ -151,10 +169,12 @@ class Painter {
   const uint64_t width_;
   std::unordered_map<Digest, const mirror::FilePresence*> files_;
   std::vector<PlacedFile> placed_;
+  std::set<uint64_t> column_changes_;  // The versions that added or renamed a column.
   mutable Mutex mutex_;
   // Row groups, by column and cell.
   std::vector<std::vector<uint64_t>> held_ LACUNA_GUARDED_BY(mutex_);
-  std::unordered_map<uint64_t, format::FooterPtr> layouts_ LACUNA_GUARDED_BY(mutex_);
+  // By layout, and by the next version that changed a column.
+  std::map<std::pair<uint64_t, uint64_t>, SuppliersPtr> suppliers_ LACUNA_GUARDED_BY(mutex_);
   uint64_t held_bytes_ = 0;
 };
 
