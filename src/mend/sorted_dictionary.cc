@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <numeric>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -77,13 +77,19 @@ std::optional<Numbered> Read(const Input& input, int row_group, int leaf, int64_
 
 // Arrow's writer keeps the order of such an array's dictionary.
 std::shared_ptr<arrow::Array> Sorted(const Numbered& chunk, int16_t defined) {
-  std::vector<std::pair<std::string_view, int32_t>> entries;
+  // Most comparisons end at the first sixteen bytes, as one number.
+  std::vector<std::tuple<boost::uint128_type, std::string_view, int32_t>> entries;
   entries.reserve(chunk.entries.size());
-  for (const std::string& entry : chunk.entries) entries.emplace_back(entry, entries.size());
+  for (const std::string& entry : chunk.entries) {
+    boost::uint128_type start = 0;
+    for (size_t i = 0; i < sizeof start; ++i)
+      start = (start << 8) | (i < entry.size() ? static_cast<uint8_t>(entry[i]) : 0U);
+    entries.emplace_back(start, entry, entries.size());
+  }
   std::ranges::sort(entries);
   std::vector<int32_t> places(entries.size());
   arrow::BinaryBuilder dictionary(arrow::system_memory_pool());
-  for (int32_t place = 0; const auto& [entry, number] : entries) {
+  for (int32_t place = 0; const auto& [start, entry, number] : entries) {
     places[number] = place++;
     PARQUET_THROW_NOT_OK(dictionary.Append(entry));
   }

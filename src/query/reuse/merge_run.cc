@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kLeafGroups = 8192;
 constexpr uint64_t kLeafRowsPerGroup = 16;
 constexpr uint64_t kMergedGroups = 32'768;
-constexpr uint64_t kMergedRowsPerGroup = 256;
+constexpr uint64_t kMergedRowsPerGroup = 64;
 // By then all else has been done.
 constexpr uint64_t kRootAllowance = 8;
 

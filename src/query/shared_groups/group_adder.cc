@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <utility>
 
+#include "query/simd/nulls.h"
 #include "query/types/vector_values.h"
 
 namespace lacuna::query {
@@ -53,26 +53,24 @@ void GroupAdder::CheckZeros(duck::Vector& key, size_t count) const {
 }
 
 std::span<const duck::sel_t> GroupAdder::RowsFor(const GroupSpec::State& state, bool skips_nulls) {
-  duck::sel_t* const rows = rows_.data();
-  size_t count = values_->size();
-  std::iota(rows, rows + count, 0);
-  const auto keep = [&](size_t value, bool is_filter) {
+  const size_t count = values_->size();
+  std::array<uint8_t, STANDARD_VECTOR_SIZE> passes;  // NOLINT(*-member-init): filled next
+  std::array<uint8_t, STANDARD_VECTOR_SIZE> valid;   // NOLINT(*-member-init): filled if used
+  std::fill_n(passes.begin(), count, 1);
+  const auto require = [&](size_t value, bool is_filter) {
     duck::UnifiedVectorFormat column;
-    values_->data[value].ToUnifiedFormat(values_->size(), column);
-    if (!is_filter && column.validity.AllValid()) return;
-    size_t kept = 0;
-    for (size_t i = 0; i < count; ++i) {
-      const size_t index = column.sel->get_index(rows[i]);
-      rows[kept] = rows[i];
-      kept +=
-          size_t{column.validity.RowIsValid(index)} & size_t{!is_filter || column.data[index] != 0};
+    values_->data[value].ToUnifiedFormat(count, column);
+    if (!column.validity.AllValid()) {
+      simd::ReadBits(column.validity.GetData(), column.sel->data(), {valid.data(), count});
+      simd::Both({passes.data(), count}, valid.data(), passes.data());
     }
-    count = kept;
+    for (size_t row = 0; is_filter && row < count; ++row)
+      passes[row] &= column.data[column.sel->get_index(row)] != 0 ? 1 : 0;
   };
   const duck::BoundAggregateExpression& call = state.aggregate();
-  if (call.filter) keep(state.first_value + call.children.size(), /*is_filter=*/true);
-  if (skips_nulls) keep(state.first_value, /*is_filter=*/false);
-  return {rows, count};
+  if (call.filter) require(state.first_value + call.children.size(), /*is_filter=*/true);
+  if (skips_nulls) require(state.first_value, /*is_filter=*/false);
+  return {rows_.data(), simd::ListRows({passes.data(), count}, rows_.data())};
 }
 
 void GroupAdder::Update(const GroupSpec::State& state) {

@@ -1,5 +1,6 @@
 #include "query/shared_groups/key_bytes.h"
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 #include <limits>
@@ -89,7 +90,7 @@ void KeyBytes::Write(std::span<duck::Vector> columns, size_t count,
     }
   }
   for (size_t i = 0; i < rows.size(); ++i) starts_[i + 1] += starts_[i] + fixed;
-  if (bytes_.size() <= starts_[rows.size()]) bytes_.resize(starts_[rows.size()] + 1);
+  bytes_.resize(std::max(bytes_.size(), starts_[rows.size()] + sizeof(uint64_t)));
   for (size_t i = 0; i < rows.size(); ++i) ends_[i] = &bytes_[starts_[i]];
   for (size_t c = 0; c < columns.size(); ++c) {
     const auto write = [&]<typename T>(T) { WriteValues<T>(formats_[c], rows, ends_.data()); };

@@ -21,7 +21,7 @@ class KeyBytes {
  public:
   // Writes the keys of `rows`, which are among the `count` rows of `columns`.
   void Write(std::span<duck::Vector> columns, size_t count, std::span<const duck::sel_t> rows);
-  // By place in `rows`. It lasts until the next Write.
+  // By place in `rows`. It lasts until the next Write, and eight more bytes may be read after it.
   std::string_view operator[](size_t place) const {
     return {&bytes_[starts_[place]], starts_[place + 1] - starts_[place]};
   }

@@ -12,6 +12,7 @@ namespace {
 
 // With more codes than this, a slot for each would no longer fit in a core's own cache.
 constexpr uint64_t kIndexedCodesMax = uint64_t{1} << 19;
+constexpr uint32_t kFewNewRows = 16;
 constexpr size_t kSlotsPerTag = 4;
 constexpr size_t kPrefetchBytes = 1024;
 constexpr uint32_t kSerialMax = uint32_t{1} << 31;
@@ -20,8 +21,10 @@ size_t SlotOf(uint64_t tag, int bits) { return (tag * 0x9E37'79B9'7F4A'7C15) >> 
 
 }  // namespace
 
-LocalGroups::LocalGroups(duck::ClientContext& context, duck::Allocator& allocator, std::span<const duck::data_t> blank)
-    : context_(context), blank_(blank),
+LocalGroups::LocalGroups(duck::ClientContext& context, duck::Allocator& allocator,
+                         std::span<const duck::data_t> blank)
+    : context_(context),
+      blank_(blank),
       pages_(allocator, blank.size()),
       records_(allocator),
       hashes_(allocator),
@@ -51,7 +54,8 @@ void LocalGroups::Make(std::string_view key) {
   if (key.size() >= UINT32_MAX) throw duck::OutOfMemoryException("a group's key is too long");
   auto* record =
       new (pages_.Allocate(key.size())) Record{hash, static_cast<uint32_t>(key.size()), 0};
-  std::ranges::copy(key, std::ranges::copy(blank_, record->states()).out);
+  CopyWords(blank_.data(), blank_.size(), record->states());
+  CopyWords(key.data(), key.size(), record->states() + blank_.size());
   records_.push_back(record);
   hashes_.push_back(hash);
   __builtin_prefetch(record->states() + kPrefetchBytes, /*rw=*/1);
@@ -70,7 +74,6 @@ void LocalGroups::Reserve(size_t count) {
   }
 }
 
-// It has no branch, since a third of the rows can be new.
 void LocalGroups::FindByIndex(size_t count) {
   if (slots_.size() < codes_.range()) slots_.resize(codes_.range());
   const uint64_t* const codes = codes_.codes();
@@ -79,7 +82,17 @@ void LocalGroups::FindByIndex(size_t count) {
   const uint32_t known_from = known_from_;
   const auto next = static_cast<uint32_t>(first + records_.size());
   uint32_t added = 0;
-  for (duck::sel_t row = 0; row < count; ++row) {
+  duck::sel_t row = 0;
+  // A branch is quickest while it is seldom taken. Where a third of the rows are new, none is.
+  for (; row < count && added <= kFewNewRows + (row / kFewNewRows); ++row) {
+    uint32_t& slot = slots[codes[row]];
+    if (slot < known_from) [[unlikely]] {
+      slot = next + added;
+      new_rows_[added++] = row;
+    }
+    found_[row] = slot - first;
+  }
+  for (; row < count; ++row) {
     const uint32_t old = slots[codes[row]];
     const uint32_t is_new = old < known_from ? 1 : 0;
     const uint32_t serial = old ^ ((old ^ (next + added)) & (0 - is_new));

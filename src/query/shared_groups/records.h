@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <string_view>
 #include <vector>
 
@@ -26,6 +27,16 @@ struct Record {
   uint32_t key_bytes;
   uint32_t number;  // unique in a SharedTable
 };
+
+// Copies `bytes` rounded up to a multiple of 8. For so few, a call of memcpy takes longer.
+inline void CopyWords(const void* from, size_t bytes, void* to) {
+  const auto copy = [=](size_t at, size_t size) {
+    std::memcpy(static_cast<char*>(to) + at, static_cast<const char*>(from) + at, size);
+  };
+  size_t at = 0;
+  for (; at + 8 < bytes; at += 16) copy(at, 16);
+  if (at < bytes) copy(at, 8);
+}
 
 // Records that lie one after another, and never move. For one thread at a time.
 class RecordPages {

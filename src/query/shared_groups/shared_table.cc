@@ -103,7 +103,7 @@ void SharedTable::MergeInto(size_t index, std::span<const Arrival> arrivals,
     if (slots[slot] == 0) {
       Record* const copy = part.pages.Allocate(key.size());
       LACUNA_CHECK(reinterpret_cast<uintptr_t>(copy) <= kAddressMask);
-      std::memcpy(copy, record, sizeof(Record) + state_bytes_ + key.size());
+      CopyWords(record, sizeof(Record) + state_bytes_ + key.size(), copy);
       copy->number = static_cast<uint32_t>((part.size++ << kPartBits) | index);
       *place = {copy, copy->number};
       slots[slot] = SlotFor(copy);
