@@ -101,10 +101,7 @@ class Server final : public HttpServer {
         handler_(std::move(handler)),
         port_(listening.LocalAddress().port),
         pool_(std::max<size_t>(options_.blocking_threads_max, 1)) {
-    for (Socket& epoll : epolls) {
-      (bulk_loops_.size() < options_.bulk_threads ? bulk_loops_ : loops_)
-          .push_back(std::make_unique<Loop>(std::move(epoll)));
-    }
+    for (Socket& epoll : epolls) loops_.push_back(std::make_unique<Loop>(std::move(epoll)));
     listener_.emplace(loops_.front()->executor(), std::move(listening));
     Spawn(loops_.front()->executor(), AcceptAll());
   }
@@ -116,7 +113,6 @@ class Server final : public HttpServer {
     stopping_.request_stop();
     // The first loop hands connections to the others, so it ends first.
     for (const auto& loop : loops_) loop->Join();
-    for (const auto& loop : bulk_loops_) loop->Join();
   }
 
   uint16_t port() const override { return port_; }
@@ -164,9 +160,7 @@ class Server final : public HttpServer {
       stream.Shutdown();
       gone.request_stop();
     });
-    std::optional<Executor> bulk;
-    if (!bulk_loops_.empty()) bulk = bulk_loops_[bulk_turns_++ % bulk_loops_.size()]->executor();
-    co_await ServeRequests({options_, handler_, pool_, requests_, bulk}, stream, gone.get_token());
+    co_await ServeRequests({options_, handler_, pool_, requests_, bulk_}, stream, gone.get_token());
   }
 
   void NoteFailedHandshake(const Address& remote, const Error& error) {
@@ -186,8 +180,7 @@ class Server final : public HttpServer {
   std::atomic<uint64_t> connections_refused_ = 0;
   std::atomic<uint64_t> handshakes_failed_ = 0;
   std::atomic<uint64_t> requests_ = 0;
-  std::atomic<size_t> bulk_turns_ = 0;
-  std::vector<std::unique_ptr<Loop>> bulk_loops_;
+  BulkThreads bulk_{options_.bulk_threads};
   // The two below post to the loops, so they are destroyed before them.
   std::vector<std::unique_ptr<Loop>> loops_;
   std::optional<Listener> listener_;
@@ -200,7 +193,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::Start(ServerOptions options, Asy
   LACUNA_CHECK(!options.listen || options.socket_path.empty());
   RaiseDescriptorLimit();
   std::vector<Socket> epolls;
-  while (epolls.size() < std::max<size_t>(options.io_threads, 1) + options.bulk_threads) {
+  while (epolls.size() < std::max<size_t>(options.io_threads, 1)) {
     if (epolls.emplace_back(epoll_create1(EPOLL_CLOEXEC)).fd() < 0) {
       return SystemError(errno, "create", "an epoll set");
     }

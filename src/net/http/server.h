@@ -71,7 +71,7 @@ struct ServerOptions {
   std::shared_ptr<TlsContext> tls;  // With `listen`. Null means plain TCP.
 
   size_t io_threads = 1;
-  size_t bulk_threads = 0;  // See AsyncExchange::InBulk.
+  size_t bulk_threads = 0;  // At most. See AsyncExchange::InBulk.
   // Threads for blocking work start on demand and end when idle. Further work waits in a queue.
   size_t blocking_threads_max = 64;
   size_t connections_max = 50'000;  // Past it, new connections are closed at once.

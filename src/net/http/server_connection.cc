@@ -177,12 +177,13 @@ class ServerExchange final : public AsyncExchange {
   }
 
   Task<Status> InBulk(Task<Status> write_body) override {
-    if (!server_.bulk) co_return co_await std::move(write_body);
+    const std::shared_ptr<const Executor> bulk = server_.bulk.Borrow();
+    if (!bulk) co_return co_await std::move(write_body);
     Deference::OfProcess().DeferUntil(After(kDeferenceAfterReplyBegins));
     std::exception_ptr thrown;
     Status written;
     const auto write = [&]() -> Task<> {
-      stream_.Attach(*server_.bulk);
+      stream_.Attach(*bulk);
       stream_.SetBulk();
       try {
         written = co_await std::move(write_body);
@@ -192,7 +193,7 @@ class ServerExchange final : public AsyncExchange {
       stream_.Detach();
     };
     stream_.Detach();
-    co_await boost::asio::co_spawn(*server_.bulk, write(), boost::asio::use_awaitable);
+    co_await boost::asio::co_spawn(*bulk, write(), boost::asio::use_awaitable);
     stream_.Attach(co_await boost::asio::this_coro::executor);
     if (thrown) std::rethrow_exception(thrown);
     co_return written;

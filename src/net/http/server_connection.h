@@ -3,11 +3,11 @@
 
 #include <atomic>
 #include <cstdint>
-#include <optional>
 #include <stop_token>
 
 #include "base/thread_pool.h"
 #include "net/http/async_exchange.h"
+#include "net/http/bulk_threads.h"
 #include "net/http/server.h"
 #include "net/transport/stream.h"
 #include "net/transport/task.h"
@@ -20,7 +20,7 @@ struct ServerContext {
   const AsyncHandler& handler;
   ThreadPool& pool;
   std::atomic<uint64_t>& requests;
-  std::optional<Executor> bulk;  // for this connection's large replies
+  BulkThreads& bulk;
 };
 
 // Returns when the connection is of no more use. Handlers get `gone` as their stop token.
