@@ -1,23 +1,48 @@
 // How RowValues gives an expression's values as one of the engine's vectors.
 #include <algorithm>
+#include <bit>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <utility>
 
 #include "duckdb/common/vector_operations/vector_operations.hpp"
 #include "duckdb/planner/expression/bound_reference_expression.hpp"
+#include "duckdb/planner/expression_iterator.hpp"
 #include "query/groups/row_values.h"
 #include "query/groups/value_node.h"
+#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
 
 using duck::DictionaryVector;
+using duck::ExpressionClass;
 using duck::FlatVector;
 using duck::PhysicalType;
 
 // A dictionary's entries are computed once it has had a row for every so many of them.
 constexpr size_t kEntriesPerRowSeen = 16;
+
+// Empty unless the expression's value goes by just one column of its row.
+std::optional<size_t> OnlyColumnOf(const duck::Expression& expression) {
+  if (expression.return_type.IsNested() || expression.IsVolatile()) return std::nullopt;
+  std::set<size_t> columns;
+  ForEachReference(expression, [&](size_t column) { columns.insert(column); });
+  return columns.size() == 1 ? std::optional(*columns.begin()) : std::nullopt;
+}
+
+// Whether the engine gives each of its children every row, and then needs only their values.
+bool IsPlainCall(const duck::Expression& expression) {
+  const ExpressionClass kind = expression.GetExpressionClass();
+  bool is_plain = (kind == ExpressionClass::BOUND_FUNCTION || kind == ExpressionClass::BOUND_CAST ||
+                   kind == ExpressionClass::BOUND_COMPARISON) &&
+                  !expression.IsFoldable() && !expression.IsVolatile();
+  duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
+    is_plain = is_plain && !child.return_type.IsNested();
+  });
+  return is_plain;
+}
 
 template <typename Stored>
 void Store(simd::Integers values, duck::Vector& out) {
@@ -65,19 +90,34 @@ bool StoreComputed(const RowValues::Node& node, size_t count, duck::Vector& out)
 
 }  // namespace
 
+void RowValues::PrepareEngine(Node& node) {
+  const duck::Expression& expression = node.expression;
+  node.only_column = OnlyColumnOf(expression);
+  node.inputs.clear();
+  duck::vector<duck::LogicalType> types;
+  if (IsPlainCall(expression)) {
+    duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
+      if (!child.IsFoldable()) node.inputs.push_back(&Add(child));
+    });
+    node.top = expression.Copy();
+    duck::ExpressionIterator::EnumerateChildren(*node.top, [&](ExpressionPtr& child) {
+      if (child->IsFoldable()) return;
+      types.push_back(child->return_type);
+      child = Reference(types.back(), types.size() - 1);
+    });
+  }
+  node.runner.emplace(context_, node.top ? *node.top : expression, types);
+}
+
 duck::Vector& RowValues::VectorOf(Node& node) {
   duck::Vector*& known = node.batch.vector;
   if (known != nullptr) return *known;
   const duck::Expression& expression = node.expression;
   if (expression.GetExpressionClass() == duck::ExpressionClass::BOUND_REF)
     return rows_->data[expression.Cast<duck::BoundReferenceExpression>().index];
+  if (!node.runner) PrepareEngine(node);
   if (node.only_column) known = FromDictionary(node);
   if (known != nullptr) return *known;
-  if (!node.runner) {
-    duck::vector<duck::LogicalType> types;
-    for (const Node* input : node.inputs) types.push_back(input->expression.return_type);
-    node.runner.emplace(context_, node.top ? *node.top : expression, types);
-  }
   Node::Runner& runner = *node.runner;
   if (IsComputed(node)) {
     runner.output.Reset();

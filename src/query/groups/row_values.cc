@@ -4,40 +4,16 @@
 #include <array>
 #include <bit>
 #include <optional>
-#include <set>
 #include <span>
 #include <utility>
 
-#include "duckdb/planner/expression_iterator.hpp"
 #include "query/groups/value_node.h"
 #include "query/simd/nulls.h"
-#include "query/types/expressions.h"
 
 namespace lacuna::query {
 namespace {
 
-using duck::ExpressionClass;
 using duck::PhysicalType;
-
-// Empty unless the expression's value goes by just one column of its row.
-std::optional<size_t> OnlyColumnOf(const duck::Expression& expression) {
-  if (expression.return_type.IsNested() || expression.IsVolatile()) return std::nullopt;
-  std::set<size_t> columns;
-  ForEachReference(expression, [&](size_t column) { columns.insert(column); });
-  return columns.size() == 1 ? std::optional(*columns.begin()) : std::nullopt;
-}
-
-// Whether the engine gives each of its children every row, and then needs only their values.
-bool IsPlainCall(const duck::Expression& expression) {
-  const ExpressionClass kind = expression.GetExpressionClass();
-  bool is_plain = (kind == ExpressionClass::BOUND_FUNCTION || kind == ExpressionClass::BOUND_CAST ||
-                   kind == ExpressionClass::BOUND_COMPARISON) &&
-                  !expression.IsFoldable() && !expression.IsVolatile();
-  duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
-    is_plain = is_plain && !child.return_type.IsNested();
-  });
-  return is_plain;
-}
 
 template <typename Stored, typename T>
 void Widen(const duck::UnifiedVectorFormat& from, size_t count, T* __restrict out) {
@@ -110,17 +86,6 @@ RowValues::Node& RowValues::Add(const duck::Expression& expression) {
   auto node = std::make_unique<Node>(context_, expression);
   for (const duck::Expression* operand : node->step.operands)
     node->operands.push_back(&Add(*operand));
-  node->only_column = OnlyColumnOf(expression);
-  if (IsPlainCall(expression)) {
-    duck::ExpressionIterator::EnumerateChildren(expression, [&](const duck::Expression& child) {
-      if (!child.IsFoldable()) node->inputs.push_back(&Add(child));
-    });
-    node->top = expression.Copy();
-    size_t input = 0;
-    duck::ExpressionIterator::EnumerateChildren(*node->top, [&](ExpressionPtr& child) {
-      if (!child->IsFoldable()) child = Reference(child->return_type, input++);
-    });
-  }
   by_expression_.emplace(key, node.get());
   return *nodes_.emplace_back(std::move(node));
 }

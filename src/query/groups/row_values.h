@@ -60,7 +60,9 @@ class RowValues {
   bool ComputeCase(Node& node);
   simd::Range RangeOf(Node& node);
 
-  // In engine_values.cc. Null if the column has no dictionary that is worth it.
+  // In engine_values.cc.
+  void PrepareEngine(Node& node);
+  // Null if the column has no dictionary that is worth it.
   duck::Vector* FromDictionary(Node& node);
   void ComputeEntries(Node& node, duck::Vector& dictionary);
 

@@ -26,14 +26,8 @@ class Pointers {
 }  // namespace
 
 Tally::Tally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
-    : aggregate_(*call.aggregate),
-      values_(values),
-      words_(context),
-      arena_(duck::BufferAllocator::Get(context)) {
-  for (const duck::Expression* argument : call.arguments)
-    arguments_.push_back(&values.Add(*argument));
-  if (call.filter != nullptr) filter_ = &values.Add(*call.filter);
-  const duck::AggregateFunction& function = aggregate_.function;
+    : call_(call), values_(values), words_(context), arena_(duck::BufferAllocator::Get(context)) {
+  const duck::AggregateFunction& function = call_.aggregate->function;
   blank_.resize(duck::AlignValue(function.state_size(function)) / sizeof(uint64_t));
   function.initialize(function, duck::data_ptr_cast(blank_.data()));
 }
@@ -51,6 +45,10 @@ void Tally::Grow(size_t groups) {
 }
 
 void Tally::Add(const PlacedRows& rows) {
+  // Not before, since a tally that only merges has no use for them.
+  while (arguments_.size() < call_.arguments.size())
+    arguments_.push_back(&values_.Add(*call_.arguments[arguments_.size()]));
+  if (call_.filter != nullptr && filter_ == nullptr) filter_ = &values_.Add(*call_.filter);
   const uint8_t* wanted = filter_ != nullptr ? values_.TruthOf(*filter_) : nullptr;
   if (!AddQuickly(rows, wanted)) AddByEngine(rows, wanted);
 }
@@ -67,8 +65,8 @@ void Tally::AddByEngine(const PlacedRows& rows, const uint8_t* wanted) {
     if (count == 0) return;
     for (duck::Vector& input : inputs) input.Slice(chosen, count);
   }
-  const duck::AggregateFunction& function = aggregate_.function;
-  duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
+  const duck::AggregateFunction& function = call_.aggregate->function;
+  duck::AggregateInputData data(call_.aggregate->bind_info.get(), arena_);
   const auto update = [&](std::span<duck::Vector> part, uint32_t group, size_t part_rows) {
     function.simple_update(part.data(), data, part.size(), StateOf(group), part_rows);
   };
@@ -92,8 +90,8 @@ void Tally::AddByEngine(const PlacedRows& rows, const uint8_t* wanted) {
 void Tally::Merge(duck::const_data_ptr_t states, std::span<const uint32_t> groups) {
   Pointers sources(groups.size(), [&](size_t i) { return states + (i * width()); });
   Pointers targets(groups.size(), [&](size_t i) { return StateOf(groups[i]); });
-  duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
-  aggregate_.function.combine(sources.vector(), targets.vector(), data, groups.size());
+  duck::AggregateInputData data(call_.aggregate->bind_info.get(), arena_);
+  call_.aggregate->function.combine(sources.vector(), targets.vector(), data, groups.size());
 }
 
 duck::const_data_ptr_t Tally::Finish() {
@@ -103,8 +101,8 @@ duck::const_data_ptr_t Tally::Finish() {
 
 void Tally::Finalize(duck::const_data_ptr_t states, size_t count, duck::Vector& out) {
   Pointers sources(count, [&](size_t i) { return states + (i * width()); });
-  duck::AggregateInputData data(aggregate_.bind_info.get(), arena_);
-  aggregate_.function.finalize(sources.vector(), data, out, count, 0);
+  duck::AggregateInputData data(call_.aggregate->bind_info.get(), arena_);
+  call_.aggregate->function.finalize(sources.vector(), data, out, count, 0);
 }
 
 }  // namespace lacuna::query

@@ -71,7 +71,7 @@ class Tally {
   void AddByEngine(const PlacedRows& rows, const uint8_t* wanted);
   duck::data_ptr_t StateOf(uint32_t group) { return states<duck::data_t>() + (group * width()); }
 
-  const duck::BoundAggregateExpression& aggregate_;
+  const GroupCall call_;
   RowValues& values_;
   std::vector<RowValues::Node*> arguments_;
   RowValues::Node* filter_ = nullptr;

@@ -63,8 +63,8 @@ class RowValues::Node {
   Step step;
   std::vector<Node*> operands;  // of the step
 
-  // For the engine: only the topmost call, over the values of `inputs`. If that is null, the engine
-  // runs the whole expression over the rows.
+  // Set when the engine is first needed. It runs only the topmost call, over the values of
+  // `inputs`. If that is null, it runs the whole expression over the rows.
   ExpressionPtr top;
   std::vector<Node*> inputs;
   std::optional<Runner> runner;
