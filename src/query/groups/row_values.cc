@@ -92,7 +92,12 @@ RowValues::Node& RowValues::Add(const duck::Expression& expression) {
 
 void RowValues::Open(duck::DataChunk& rows) {
   rows_ = &rows;
-  for (const auto& node : nodes_) node->batch = {};
+  const bool is_as_long = std::exchange(row_count_, rows.size()) == rows.size();
+  for (const auto& node : nodes_) {
+    const bool stays = is_as_long && node->expression.GetExpressionClass() ==
+                                         duck::ExpressionClass::BOUND_CONSTANT;
+    if (!stays) node->batch = {};
+  }
 }
 
 const Numbers* RowValues::NumbersOf(Node& node) {

@@ -70,6 +70,7 @@ class RowValues {
   std::vector<std::unique_ptr<Node>> nodes_;
   duck::expression_map_t<Node*> by_expression_;
   duck::DataChunk* rows_ = nullptr;
+  size_t row_count_ = 0;  // when they were opened
 };
 
 }  // namespace lacuna::query

@@ -20,9 +20,9 @@ bool HasConstantOffset(duck::WindowBoundary edge, const ExpressionPtr& bound) {
          bound->Cast<duck::BoundFunctionExpression>().children.back()->IsFoldable();
 }
 
-// A slider is slow for frames that jump about, but weights by order have no exact form.
+// A slider is slow for frames that jump about, but these two kinds have no exact form.
 bool SuitsSlider(const duck::BoundWindowExpression& call) {
-  return Weighting::Of(call.bind_info.get()) != nullptr ||
+  return Weighting::Of(call.bind_info.get()) != nullptr || IsPortsFloatTotal(call) ||
          (HasConstantOffset(call.start, call.start_expr) &&
           HasConstantOffset(call.end, call.end_expr));
 }

@@ -14,6 +14,7 @@
 #include "query/plan/distinct_items.h"
 #include "query/plan/order_rules.h"
 #include "query/series/functions.h"
+#include "query/series/sliding.h"
 #include "query/sums/exact_aggregates.h"
 #include "query/types/window_frames.h"
 
@@ -60,7 +61,7 @@ bool TellsTiesApart(const BoundWindowExpression& call) {
   static const std::set<Bound> kOfRows = {Bound::CURRENT_ROW_ROWS, Bound::EXPR_PRECEDING_ROWS,
                                           Bound::EXPR_FOLLOWING_ROWS};
   return kOfRows.contains(call.start) || kOfRows.contains(call.end) || HeedsOrder(call) ||
-         (AddsUpFloats(call) && !WillRoundOnce(call));
+         ((AddsUpFloats(call) || IsPortsFloatTotal(call)) && !HasWholePartition(call));
 }
 
 // The engine sorts once for all of an operator's calls whose keys start alike, by the longest keys,

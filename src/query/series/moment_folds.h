@@ -1,5 +1,5 @@
-// Folds (folds.h) for regressions and higher moments in a moving frame. They give the nulls, NaNs
-// and errors of the exact forms in sums/exact_aggregates.cc, but round as they go.
+// More folds (folds.h) of doubles, for moving frames. The regressions and higher moments give the
+// nulls, NaNs and errors of the exact forms in sums/exact_aggregates.cc, but round as they go.
 //
 // A state counts its mean from a *level*, which is its first value. A mean near 1e12 would
 // otherwise have too few digits for the distances from it.
@@ -18,6 +18,32 @@ inline double FiniteSpread(double spread, double rows, const char* name) {
     throw duck::OutOfRangeException("%s is out of range!", name);
   return spread;
 }
+
+// The sum or mean of doubles on the PostgreSQL port, where a total of finite values must be finite.
+struct CheckedSumFold : OfOneColumn<double> {
+  struct State {
+    SumFold<double>::State total;
+    bool has_infinite_part = false;
+  };
+  using Result = double;
+
+  static void Add(State& state, double input) {
+    state = Join(state, {{input, 1}, !std::isfinite(input)});
+  }
+  static State Join(const State& one, const State& other) {
+    return {SumFold<double>::Join(one.total, other.total),
+            one.has_infinite_part || other.has_infinite_part};
+  }
+  bool Finish(const State& state, Result& result) const {
+    if (!SumFold<double>::Finish(state.total, result)) return false;
+    if (!std::isfinite(result) && !state.has_infinite_part)
+      throw duck::OutOfRangeException("value out of range: overflow");
+    if (is_mean) result /= static_cast<double>(state.total.count);
+    return true;
+  }
+
+  bool is_mean;
+};
 
 struct RegressionFold : PairFold {
   enum class Kind : uint8_t { kSlope, kIntercept, kFit, kSquaresOfX, kSquaresOfY, kProducts };

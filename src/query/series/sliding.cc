@@ -195,6 +195,9 @@ class Maker {
     if (name == "max") return Extreme<duck::GreaterThan>();
     if (name == "sum" || name == "sum_no_overflow") return Sum();
     if (call_.return_type != LogicalType::DOUBLE) return nullptr;
+    // The port's sums have no kernel, and need only the same rounding in each run of the engine.
+    if (paged_ != nullptr && IsPortsFloatTotal(call_))
+      return Slide(CheckedSumFold{{}, name == "__pg_avg"});
     if (name == "avg" || name == "mean") return Mean();
     if (name == "median" || name == "quantile_cont") return OfRank(/*is_discrete=*/false);
     if (name == "quantile" || name == "quantile_disc") return OfRank(/*is_discrete=*/true);
@@ -320,6 +323,12 @@ class Maker {
 
 Made MakeSlidingKernel(duck::ClientContext& context, const BoundWindowExpression& call) {
   return Maker(context, call).Make();
+}
+
+bool IsPortsFloatTotal(const BoundWindowExpression& call) {
+  return call.aggregate &&
+         (call.aggregate->name == "__pg_sum" || call.aggregate->name == "__pg_avg") &&
+         call.children[0]->return_type == LogicalType::DOUBLE;
 }
 
 bool SlideInEngine(duck::ClientContext& context, BoundWindowExpression& call) {

@@ -4,10 +4,12 @@ The engine's takes over when a query must spill, or when a window has a call tha
 """
 
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pytest
 
 from harness.cluster import Cluster
+from harness.postgres import postgres_for
 from support.sql import ask, plain_duckdb, publish_rows
 
 ROWS = 60_000
@@ -101,6 +103,20 @@ def test_a_partition_rounds_alike_whatever_others_share_its_sort(host, frame):
     together = ask(host, query(calls, frame, keys=keys))
     alone = ask(host, query(calls, frame, "(FROM t WHERE k = 1)", keys))
     assert_same_bits(calls, alone, together.filter(together["k"].to_numpy() == 1))
+
+
+@pytest.mark.parametrize("frame", [SLIDING[1], SLIDING[7], OTHERS[3]])
+def test_so_does_one_on_the_postgresql_port(host, frame):
+    calls = ("sum(x)", "avg(x)", "stddev(x)", "avg(y::REAL)")
+    keys = "PARTITION BY k, ts - ts % 1500"
+    with postgres_for(host) as port, psycopg.connect(port.address) as link:
+        together, alone = (
+            link.execute(query(calls, frame, table, keys), binary=True).fetchall()
+            for table in ("t", "(SELECT * FROM t WHERE k = 1) AS one")
+        )
+    assert alone == [row for row in together if row[0] == 1] != []
+    own = ask(host, query(calls[:1], frame, "(FROM t WHERE k = 1)", keys))[1].to_pylist()
+    assert [row[1] for row in alone] == pytest.approx(own, rel=1e-12)
 
 
 @pytest.mark.parametrize("frame", [*SLIDING, *OTHERS])
