@@ -38,6 +38,8 @@ Processor seconds for 20 million warm rows, with four threads and reuse off. Eac
 | A rolling `avg` | 1.89 to 1.91 | 1.91 to 2.04 |
 | `avg` over a window join | 3.93 to 4.02 | 5.38 to 5.51 |
 
+Sums, variances and correlations have since been [made quicker](fused-aggregates.md), with the same bits.
+
 A sum's state grew from 16 bytes to 64, and a correlation's from 80 to 352. So large groupings spill sooner, and fewer
 partials are kept. Last digits differ from 0.4.0's.
 

@@ -27,7 +27,8 @@ A slider used to keep a state for each row before the middle. It now keeps 8,192
 reaches to the end of a huge partition can still spill.
 
 Calls that have no fold, such as `product`, and frames whose offsets differ from row to row keep the engine's tree, with
-[exact states](exact-sums.md). The exception is `ema` and its relatives, for which such a frame costs as many steps as it has rows.
+[exact states](exact-sums.md). The exceptions are `ema` and its relatives, and the PostgreSQL port's `sum` and `avg`. They have no exact
+form, so such a frame can cost as many steps as it has rows.
 
 We had not guessed that `min` and `max` belong here. The tree gave either of `0.0` and `-0.0`, until it was told to keep its order.
 

@@ -1,0 +1,101 @@
+# Aggregates run on dictionary codes
+
+## Problem
+
+On realistic ticks a cold herd waited for the scan, and not for the link. A warm scan took 0.8 to 1.4 times the processor time of the
+better of DuckDB and Polars, and the goal was 0.4. Exact sums of doubles were its largest stage. Then came the engine's hash table,
+its expressions, and its decoders.
+
+A prototype with two queries written by hand took a third of the time. It had no nulls, trusted its pages, and its sums could depend on
+the order of extreme terms.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One operator from a page's bytes to the groups, as in the prototype | Not built. It would need its own way with marks, corrections, wider types, filters and every encoding, and would help only aggregates. |
+| Generated machine code | Not built. Compiling would delay small queries. |
+| Two layers, which meet at the engine's vectors | Chosen. A dictionary vector is just a dictionary and its codes, so nothing is lost where they meet. |
+
+**The operator** (`src/query/groups`) makes and merges every [partial](reuse.md), in place of the engine's hash table. Keys become
+numbers once for each dictionary entry. Arithmetic, comparisons and `CASE` run on arrays. Any other expression of one column is computed
+once for each entry. Each aggregate is then one loop, or one reduction for each run of rows that share a group. The states are the
+engine's own, so any aggregate that has no loop of ours still works, and the engine makes the final values.
+
+**The page reader** (`src/query/pages`) decodes codes, differences and text for every scan. It checks each length and code, and at
+anything unusual it hands the chunk to the engine's decoder. So it refuses no file that the engine reads.
+
+One rule keeps both exact: where a batch might overflow, divide by zero or give a NaN, the engine computes that batch.
+
+**The instructions** are chosen by the loader, through the compiler's `target_clones`. The loops in `src/query/simd` are plain C++, but
+for a few that shuffle lanes.
+
+## Sums that stay exact
+
+An [exact sum](exact-sums.md) has a counter for each word of one fixed scale. A vector of terms is now cut into three integers each, and
+no cut lies across a word. A fourth integer counts the terms that reach the upper word. So one vector addition adds a term to its group,
+and the state has the very bytes that adding the terms one by one would give. A term that does not fit the cuts is added alone.
+
+The prototype's two cuts would have been quicker. But they carry between words, and so change what a far larger term later drops.
+
+A product is two doubles, by Dekker's method, with the first rounded towards zero so that the two share no bit. Variances and
+correlations then use the same slices.
+
+## What each step gains
+
+Processor seconds of a warm host with four threads and reuse off, as medians of three runs. The table has 55 million ticks in 5,000
+symbols, and the last row is of 8 million option trades. Other work kept every core busy, which made all figures about 1.8 times those of a
+quiet machine. Each column adds one commit to the one before, and every answer kept its bits.
+
+| Query | Before | Vector sums (ff8bc9b99) | The operator (63efbddc9) | Page reader, fewer steps a slice (0904e4992) | Conditions and dictionaries (496365942) |
+|---|--:|--:|--:|--:|--:|
+| Totals of eight columns | 4.94 | 3.31 | 1.99 | 1.40 | 1.47 |
+| VWAP and spread by symbol | 5.54 | 4.85 | 3.30 | 2.45 | 2.47 |
+| Bars of a minute | 2.98 | 2.58 | 1.43 | 1.07 | 1.05 |
+| A mean by symbol, with two filters | 1.72 | 1.55 | 1.37 | 0.93 | 0.87 |
+| Signed volume by `CASE` | 4.40 | 4.06 | 3.48 | 2.71 | 1.68 |
+| Grouped by `size >= 100` | 2.55 | 2.43 | 1.93 | 1.71 | 1.09 |
+| `WHERE price > (bid + ask) / 2 AND ...` | 2.63 | 2.64 | 2.61 | 2.17 | 1.36 |
+| Decimals with nulls, by two keys | 0.91 | 0.89 | 0.68 | 0.42 | 0.42 |
+
+The page reader alone took the totals from 2.25 to 1.71 in one round, and VWAP from 3.59 to 3.14. Products (5581a7244) took `stddev` by
+symbol from 2.40 to 1.32, and a `corr` with a `stddev` from 4.42 to 1.33. Row groups of 200 rows gain about an eighth.
+
+Under the same load, on the writer's files, the totals took Polars 4.38 seconds and VWAP took DuckDB 6.50. Each was the better of the two.
+
+## What it costs
+
+- A sum of doubles keeps up to 64 more bytes for each group while it scans, a variance 200, and a correlation 520.
+- A term takes 0.9 ns with AVX-512, 1.8 with AVX2, and 8 with neither. That last is about what a term took before.
+- Whoever upgrades the engine must check the layouts of three kinds of state in `quick_tallies.cc`. The comparison test would fail.
+
+## Wrong guesses, and what was left alone
+
+- We first meant to keep the engine's decoders, since the prototype's had saved a sixth of their time. Once the aggregates were quick,
+  they were a third of the totals, much of it in making a new dictionary vector for each batch.
+- The first cutter took the size of a term and put its sign back on each slice. One that cuts towards zero only where the words meet takes
+  0.9 ns in place of 1.6.
+- A cache of recent values, for keys with no dictionary, made buckets of time twice as slow to number. Runs are now looked for first.
+- The processor's own gather took 0.47 ns a value against 0.62. It is far slower on processors with the fix for Downfall, so it is not used.
+- Counting the codes of an ungrouped sum took 0.73 ns a row, against 0.62 to look them up. For doubles it would save about a twentieth
+  of the totals, and for nothing else.
+
+## What stops the rest
+
+| Stage | Totals | VWAP |
+|---|--:|--:|
+| Reading and checking chunks | 13% | 9% |
+| Snappy, which saves these chunks 3 to 14% of their bytes | 16% | 11% |
+| Unpacking codes and differences | 17% | 9% |
+| Looking codes up | 17% | 13% |
+| Slices | 12% | 13% |
+| Other aggregates and arithmetic | 8% | 17% |
+| Making and merging a partial of 5,000 groups for each row group | | 16% |
+
+No stage is over a sixth. One loop for all of a group's integer aggregates might save a twentieth of VWAP. Row groups whose partials will not
+be kept could share one table, which might save a tenth.
+
+A leaf with over 8,192 groups, and more than one for each 16 rows, is still given up.
+
+The tests are `test_fused_aggregates.py` and `test_page_decoding.py` in tests/e2e/query, `exact_sum_test.cc` and `page_reader_test.cc`.
+The first compares generated queries with the engine's plan, bit for bit, and `LACUNA_FUSED_SEEDS` makes it try more.
