@@ -60,7 +60,9 @@ class RowValues {
   bool ComputeCase(Node& node);
   simd::Range RangeOf(Node& node);
 
-  // In engine_values.cc. Null if the column has no dictionary that is worth it.
+  // In engine_values.cc.
+  void PrepareEngine(Node& node);
+  // Null if the column has no dictionary that is worth it.
   duck::Vector* FromDictionary(Node& node);
   void ComputeEntries(Node& node, duck::Vector& dictionary);
 
@@ -68,6 +70,7 @@ class RowValues {
   std::vector<std::unique_ptr<Node>> nodes_;
   duck::expression_map_t<Node*> by_expression_;
   duck::DataChunk* rows_ = nullptr;
+  size_t row_count_ = 0;  // when they were opened
 };
 
 }  // namespace lacuna::query
