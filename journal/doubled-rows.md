@@ -47,6 +47,8 @@ gives small files. Where it is lost, bounds decide whether to ask.
   the two but a key that only the user knows.
 - A file is appended after its folder was replaced by files that have its rows, by a command that began after that replacement. It
   can't be told from a late file with new rows. No key is enforced on appends.
+- A lake moves, and a changed file of it is then published under another base. It can't be told from a new file in another folder
+  of the same name. Refusing every name that ends the new file's path was tried, and refused such new files too.
 - Two exports have lost their times, and no row of one equals a row of the other. They can't be told from two parts of an archive.
 
 ## Costs

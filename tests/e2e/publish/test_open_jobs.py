@@ -40,7 +40,7 @@ def test_a_deletion_keeps_the_order_of_categories(desk):
 
 
 def test_a_changed_file_from_another_base_is_known_though_its_path_is_not(desk):
-    """0.2.0 noted no paths, which is as if the lake had moved."""
+    """The lake has moved, so this can't be told from a new file of another folder."""
     desk.publish(desk.write("old/raw/a.parquet", x=[1]).parents[1])
     (desk.folder / "old").rename(desk.folder / "new")
     assert not succeeds(desk, f"publish @ {desk.write('new/raw/a.parquet', x=[2])}")
