@@ -81,15 +81,15 @@ class Finder {
     if (equal.empty() || !file.has_rows) return;
     const std::string old = equal.front();
     const bool had_name = changed_.contains(file.name);
-    if (growing_.contains(old)) {
+    const bool is_in_series = SeriesOf(old) == SeriesOf(file.name);
+    if (growing_.contains(old) || (is_in_series && !PassesAFile(file, old))) {
       renumbered_[SeriesOf(file.name)][ranks_.at(file.name)] = file.name;
-    } else if (SeriesOf(old) != SeriesOf(file.name)) {
-      // As after `mv a.fixed a`, which corrects `a`.
-      if (had_name && !arriving_ids_.contains(held_.at(file.name))) return;
-    } else if (!PassesAFile(file, old)) {
-      renumbered_[SeriesOf(file.name)][ranks_.at(file.name)] = file.name;
-    } else if (had_name || changed_.contains(old)) {
-      return;  // Numbering keeps files in order, so these bytes are equal by chance.
+    } else {
+      // Numbering keeps files in order, so bytes that pass a file are equal by chance.
+      const bool is_chance = is_in_series && (had_name || changed_.contains(old));
+      // As after `mv a.fixed a`.
+      const bool is_correction = had_name && !arriving_ids_.contains(held_.at(file.name));
+      if (is_chance || is_correction) return;
     }
     renames_.places[file.name] = old;
     equal.pop_front();
