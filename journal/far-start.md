@@ -73,7 +73,9 @@ Real runs, without SQL, in seconds:
 | 1 Gbit/s, 1 host | 5.2, 5.5 | 5.3, 5.3 |
 | 100 Mbit/s, 2 hosts, 200 MB | 20.4 | 19.4 |
 
-`python -m bench.herd.fair --cases far` times it on a quiet machine.
+With SQL, two hosts of four cores at 10 Gbit/s took 2.33 to 2.51 s, against 3.41 to 3.45. That is 2.5 to 2.7 floors against 3.7, at a load of 150, and the later
+program also has quicker sums. **So the goal is not shown.** `python -m bench.herd.fair --cases far` times it on a quiet machine. Those hosts' peak memory
+rose from 144 to 175 MB, which is what hosts beside the origins take at the same rate.
 
 **It costs a lone host** 28 MB of memory while it reads on 44 lanes, and at 1 Gbit/s 0.7 more processor seconds, since slow flows bring
 small packets. A list of large chunks opens on fewer lanes, so that their buffers stay under 48 MB.

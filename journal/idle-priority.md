@@ -39,7 +39,7 @@ Three things can still make a query wait for idle work, until the watcher acts: 
 a thread with a large one, and a partial that a long query has claimed.
 
 A query that has the host to itself never changes its priority. An origin's head checks shared event loops with its large replies, so those replies
-now move to loops of their own. We did not time that part by itself.
+now move to loops of their own, which start when they are first of use. We did not time that part by itself.
 
 ## Results
 
