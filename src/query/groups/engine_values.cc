@@ -11,6 +11,7 @@
 #include "duckdb/planner/expression_iterator.hpp"
 #include "query/groups/row_values.h"
 #include "query/groups/value_node.h"
+#include "query/simd/nulls.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -129,6 +130,17 @@ duck::Vector& RowValues::VectorOf(Node& node) {
     runner.input.data[i].Reference(VectorOf(*node.inputs[i]));
   runner.input.SetCardinality(rows_->size());
   return *(known = &runner.Run(runner.input));
+}
+
+size_t RowValues::Select(Node& node, duck::SelectionVector& passed) {
+  if (!IsComputed(node)) {
+    if (!node.runner) PrepareEngine(node);
+    duck::Vector*& known = node.batch.vector;
+    if (known == nullptr && node.only_column) known = FromDictionary(node);
+    if (known == nullptr && !node.top)
+      return node.runner->executor.SelectExpression(*rows_, passed);
+  }
+  return simd::ListRows({TruthOf(node), rows_->size()}, passed.data());
 }
 
 duck::Vector* RowValues::FromDictionary(Node& node) {

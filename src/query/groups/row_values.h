@@ -44,6 +44,9 @@ class RowValues {
   const uint8_t* ValidOf(Node& node);
   // For a BOOLEAN: 1 where it is true, and 0 where it is false or null.
   const uint8_t* TruthOf(Node& node);
+  // For a WHERE: lists the rows for which it is true, and returns how many. `passed` has room for
+  // all. Unlike TruthOf, it does not fail on a row that an earlier side of an AND or OR decides.
+  size_t Select(Node& node, duck::SelectionVector& passed);
 
   static bool HasNumbers(const duck::LogicalType& type);
 

@@ -1,6 +1,5 @@
 #include "query/reuse/leaf_scanner.h"
 
-#include "query/simd/nulls.h"
 #include "query/types/slice_rows.h"
 
 namespace lacuna::query {
@@ -60,7 +59,7 @@ bool LeafScanner::Filter(duck::DataChunk& rows) {
   for (RowValues::Node* filter : filters_) {
     tested_.Open(rows);
     duck::SelectionVector passed(rows.size());
-    const size_t count = simd::ListRows({tested_.TruthOf(*filter), rows.size()}, passed.data());
+    const size_t count = tested_.Select(*filter, passed);
     if (count == 0) return false;
     if (count < rows.size()) SliceRows(rows, passed, count);
   }

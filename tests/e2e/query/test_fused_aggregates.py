@@ -183,6 +183,19 @@ def test_a_row_that_a_condition_guards_can_not_fail(host, call):
     assert reuses_partials(host, sql.format("kept"))
 
 
+@pytest.mark.parametrize(
+    "test",
+    [
+        "size = 100 OR (name LIKE 'option%' AND substr(name, 8)::INTEGER > 5)",
+        "flag OR (abs(short) < 100 AND short * short > 50)",
+    ],
+)
+def test_nor_can_one_that_a_filters_own_condition_guards(host, test):
+    sql = f"SELECT day, sum(price) FROM {{}} WHERE {test} GROUP BY day ORDER BY day"
+    assert bits(ask(host, sql.format("kept"))) == bits(ask(host, sql.format(by_engine("kept"))))
+    assert reuses_partials(host, sql.format("kept"))
+
+
 def test_a_group_and_an_extreme_keep_the_first_of_two_zeros(shared_cluster, tmp_path):
     zeros = np.tile([[-0.0, 0.0], [0.0, -0.0]], 3000).ravel()
     rows = pa.table({"k": np.repeat([0, 1], 6000), "x": zeros})
