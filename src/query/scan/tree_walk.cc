@@ -457,6 +457,7 @@ void TreeWalk::OpenFront(const Amount& amount) {
   const bool wants_all = amount.row_groups > kWholeTableRowGroups && !key_ && !sample_;
   if (wants_all && files_opened_ > 0 && !queue_.empty()) {
     std::vector<Item*> own;
+    own.reserve(items.size());
     for (Item& item : items) own.push_back(&item);
     Announce(own);
     AnnounceNext();

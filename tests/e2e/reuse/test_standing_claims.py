@@ -26,6 +26,7 @@ def rows_of_file(number, seed=0, rows=FILE_ROWS):
             "sym": pa.array(["A", "B", "C", None]).take(draw.integers(4, size=rows)),
             "price": draw.random(rows) * 100,
             "size": draw.integers(1, 1000, size=rows, dtype=np.int32),
+            "part": ids // 1200,
             "lot": draw.integers(1, 1000, size=rows, dtype=np.int32),
         }
     )
@@ -75,6 +76,18 @@ def test_so_does_one_that_joins_a_small_table(cluster, tmp_path, key):
     answer = cluster.host.query(sql)
     assert chunks_listed(answer) <= 12 * 6
     assert answer["rows"] == cluster.host.rows(f"{sql} HAVING median(w) >= 0")
+
+
+def test_pages_that_a_joins_keys_have_pruned_are_opened_for_other_keys(cluster, tmp_path):
+    append(cluster, tmp_path, range(200))
+    parts = "SELECT part, count(*) n, sum(size) FROM t GROUP BY 1"
+    sql = f"SELECT part, n * w FROM ({parts}) JOIN weights USING (part) ORDER BY 1"
+    for number, keys in enumerate(([1, 3, 8], [1, 5, 8], [1, 5, 8], [1, 3, 5, 8])):
+        rows = pa.table({"part": keys, "w": [number] * len(keys)})
+        cluster.publish("weights", save(tmp_path / f"w{number}.parquet", rows), "--replace-all")
+        answer = cluster.host.query(sql)
+        assert answer["rows"] == [[key, 1200 * number] for key in keys]
+        assert (chunks_listed(answer) < 10) == (number == 2), answer["stats"]
 
 
 def test_a_moving_bound_lists_only_the_files_near_it(cluster, tmp_path):
@@ -200,7 +213,7 @@ class History:
         self.publish(folder, "--append", *flags)
 
     def weigh(self):
-        keys = {"sym": self.draw.sample("ABCD", 2), "k": self.draw.sample(range(1000), 2)}
+        keys = {"sym": self.draw.sample("ABCD", 2), "k": self.draw.sample(range(14), 2)}
         rows = pa.table(keys | {"w": self.draw.sample(range(9), 2)})
         path = save(
             self.folder / f"weights-{len(self.versions)}-{self.draw.random()}.parquet", rows
@@ -257,6 +270,7 @@ class History:
             self.widen,
             self.compact,
             self.weigh,
+            self.weigh,
         ]
         return self.draw.sample(often * 2 + once, 2 * len(often) + len(once))
 
@@ -270,8 +284,8 @@ QUERIES = [
     "SELECT id, size FROM t {where} ORDER BY price * size LIMIT 7",
     "SELECT * FROM (SELECT avg(size) FROM t {where}), (SELECT stddev(lot) FROM t WHERE id % 2 = 0)",
     "SELECT w, stddev(price) FROM (FROM t {where}) JOIN weights USING (sym) GROUP BY 1 ORDER BY 1",
-    "SELECT sum(size * w) FROM (FROM t {where}) JOIN weights ON k = lot",
-    "SELECT sum(n * w) FROM (SELECT lot k, count(*) n FROM t {where} GROUP BY 1) JOIN weights USING (k)",
+    "SELECT sum(size * w) FROM (FROM t {where}) JOIN weights ON k = part",
+    "SELECT sum(n * w) FROM (SELECT part k, count(*) n FROM t {where} GROUP BY 1) JOIN weights USING (k)",
 ]
 FILTERS = [
     "",
