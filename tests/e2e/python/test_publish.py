@@ -25,8 +25,9 @@ def test_a_frame_is_appended_corrected_and_replaced(desk, publish, kind):
     for sym in ("x", "y", "x"):
         publish(kind({"id": [2], "sym": [sym]}), upsert_by=["id"])
         assert desk.rows() == [(1, "a"), (2, sym), (3, "c")]
-    publish(kind({"id": [0], "sym": ["d"]}), replace_where="id < 3")
-    assert desk.rows() == [(0, "d"), (3, "c")]
+    for sym in ("d", "e", "d", "d"):
+        publish(kind({"id": [0], "sym": [sym]}), replace_where="id < 3")
+        assert desk.rows() == [(0, sym), (3, "c")]
 
 
 def test_the_same_frame_goes_in_once_unless_it_is_asked_for_again(desk, publish):
