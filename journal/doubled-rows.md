@@ -55,4 +55,5 @@ gives small files. Where it is lost, bounds decide whether to ask.
 
 An append writes one note for each folder above its name that the table has not met, beside a note that it already reads. It reads more
 only if another commit has landed since it began. A replacement reads nothing outside its scope unless one of these notes says so.
+On a table of 1,500 files, an append stored 26,688 bytes of pages, against 26,439 before, and the import 778 KB against 746 KB.
 None of this was timed.

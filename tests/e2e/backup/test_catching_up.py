@@ -3,6 +3,7 @@
 import pytest
 
 from support.publishing import heads, listing, values, write
+from support.step_relay import held_at_step
 
 
 @pytest.fixture(params=[1, 3], ids=["lone", "tier"])
@@ -105,3 +106,17 @@ def test_nor_of_a_commit_with_a_table_that_has_gone_its_own_way(cluster, copy, t
     cluster.run("commit", tmp_path / "t", tmp_path / "u")
     assert "name only u" in copy.update().stderr and heads(copy) == before
     assert copy.update("u").returncode == 0 and heads(copy)["u"] == heads(cluster)["u"]
+
+
+@pytest.mark.parametrize("step", range(6))
+@pytest.mark.parametrize("copy", [1], indirect=True)
+def test_an_update_that_is_killed_goes_on_from_a_whole_version(cluster, copy, tmp_path, step):
+    for x in (3, 4, 5):
+        cluster.publish("t", write(tmp_path / f"{x}.parquet", x=[x], y=[0]))
+    cluster.run("backup", tmp_path / "vault")
+    with held_at_step(copy, step, "restore", tmp_path / "vault", only="commit") as restore:
+        assert restore.held
+        restore.kill()
+    assert values(copy, "t") == list(range(1, 4 + step // 2))
+    assert copy.update().returncode == 0 and heads(copy) == heads(cluster)
+    assert values(copy, "t") == [1, 2, 3, 4, 5]
