@@ -11,7 +11,8 @@ namespace lacuna::query {
 
 // Whether the scans' row groups have been listed. Before that, only a scan that is joined with no
 // other and has no goal can have a recipe.
-enum class Listing : uint8_t { kDone, kToCome };
+// kAbridged is as kDone, where the leftmost scan's list is not in its plan.
+enum class Listing : uint8_t { kDone, kToCome, kAbridged };
 
 // Empty unless `op` aggregates a scan that needs all its rows, and everything between the two is
 // pure and mergeable.
