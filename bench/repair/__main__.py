@@ -130,7 +130,14 @@ def append(folder: Path, options: argparse.Namespace) -> str:
 def herd(folder: Path, options: argparse.Namespace) -> str:
     """The origins' links are the bottleneck, and hosts do not share, which is the worst case."""
     origins, hosts = [f"origin-{n}" for n in range(6)], [f"host-{n}" for n in range(4)]
-    run("generate", folder / "in", "--files=20", "--row-groups=1", "--rows=20000", "--columns=40")
+    run(
+        "generate",
+        folder / "in",
+        f"--files={options.herd_files}",
+        "--row-groups=1",
+        "--rows=20000",
+        "--columns=40",
+    )
     # Plain DuckDB would cut that column's nanoseconds off.
     select = "SELECT count(*), max(hash(COLUMNS(* EXCLUDE exchange_ts)))::VARCHAR FROM"
     expected = [list(row) for row in duckdb.sql(f"{select} '{folder}/in/*.parquet'").fetchall()]
@@ -229,6 +236,7 @@ def main() -> None:
     add("--gb", type=float, help="of files, in place of each scene's own size")
     add("--files", type=int, default=10_000, help="for the scene `tiny`")
     add("--origin-mbit-s", type=float, default=300, help="for the scene `herd`")
+    add("--herd-files", type=int, default=20, help="of 3 MB, which each host reads")
     add("--limit", type=float, default=20, help="seconds for a repair")
     add("--folder", type=Path, help="for the nodes' data")
     options = parser.parse_args()

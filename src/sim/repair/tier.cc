@@ -248,6 +248,7 @@ class Tier {
     }
     for (const Flow& flow : ended) {
       std::vector<RepairSchedule::Outcome> outcomes;
+      outcomes.reserve(flow.job.items.size());
       for (const Job::Item& item : flow.job.items) outcomes.push_back(Deliver(flow, item));
       schedules_[flow.origin].Finish(flow.job, outcomes, now());
       StartJobs(flow.origin);

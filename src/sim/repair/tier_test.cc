@@ -5,8 +5,8 @@
 namespace lacuna::sim::repair {
 namespace {
 
-// A two-hundredth of the default size, with no time lost before the repair begins.
-Scenario Small() { return {.files = 10'000, .notice_s = 0, .review_s = 1}; }
+// A fiftieth of the default size, with no time lost before the repair begins.
+Scenario Small() { return {.files = 40'000, .notice_s = 0, .review_s = 1}; }
 
 TEST(SimulatedRepair, EveryOriginHelpsToReplaceALostOne) {
   const Outcome helped = Simulate(Small());
