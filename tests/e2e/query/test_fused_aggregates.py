@@ -89,7 +89,7 @@ def query(draw):
     # Equal intervals can be spelled differently, and either plan may keep either spelling.
     shown = [f"epoch({key})" if key.startswith("to_days") else key for key in keys]
     calls = [aggregate(draw) for _ in range(draw.randint(1, 4))]
-    sql = f"SELECT {', '.join([*shown, *calls])} FROM {{t}}"
+    sql = f"SELECT {', '.join([*shown, *calls])} FROM {{}}"
     if draw.random() < 0.4:
         sql += f" WHERE {condition(draw, 2)}"
     return sql + (f" GROUP BY {', '.join(keys)} ORDER BY {', '.join(keys)}" if keys else "")
@@ -106,17 +106,26 @@ def bits(answer):
     return answer.schema.types, columns
 
 
-def outcome(host, sql):
+def for_engine(sql, table):
+    """No operator of ours takes the max() of text, and no filter gets below a LIMIT to the scan."""
+    return sql.replace(" FROM {}", f", max('a') FROM (FROM {table} LIMIT 1000000000)")
+
+
+def by_us(host, sql, table="kept"):
+    return bits(ask(host, sql.format(table)))
+
+
+def by_engine(host, sql, table="kept"):
+    answer = ask(host, for_engine(sql, table))
+    return bits(answer.remove_column(answer.num_columns - 1))
+
+
+def outcome(way, *arguments):
     try:
-        return bits(ask(host, sql))
+        return way(*arguments)
     except QueryFailed as failure:
         assert "internal" not in str(failure).lower()
         return None
-
-
-def by_engine(table):
-    """No partial is made of rows that have passed a LIMIT."""
-    return f"(FROM {table} LIMIT 1000000000)"
 
 
 def reuses_partials(host, sql):
@@ -135,10 +144,12 @@ def host(tmp_path_factory):
     assert not cluster.crashes()
 
 
-def test_only_one_of_the_two_forms_takes_our_operator(host):
-    sql = "SELECT tiny, sum(price * size) FROM {} GROUP BY tiny"
-    tables = ("kept", "marked", by_engine("kept"))
-    assert [reuses_partials(host, sql.format(table)) for table in tables] == [True, True, False]
+@pytest.mark.parametrize("key", ["tiny", "name", "time_bucket(INTERVAL 5 MINUTE, ts)"])
+def test_only_one_of_the_two_forms_takes_our_operator(host, key):
+    sql = f"SELECT {key}, sum(price * size) FROM {{}} GROUP BY 1"
+    forms = (sql.format("kept"), sql.format("marked"), for_engine(sql, "kept"))
+    assert [reuses_partials(host, form) for form in forms] == [True, True, False]
+    assert "HASH_GROUP_BY" in ask(host, f"EXPLAIN {forms[2]}")[1][0].as_py()
 
 
 @pytest.mark.parametrize("table", ["kept", "marked"])
@@ -146,8 +157,8 @@ def test_only_one_of_the_two_forms_takes_our_operator(host):
 def test_generated_queries_have_the_same_bits_or_both_fail(host, table, seed):
     draw, answered = random.Random(f"{table} {seed}"), 0
     for sql in (query(draw) for _ in range(QUERIES_PER_SEED)):
-        right = outcome(host, sql.format(t=by_engine(table)))
-        assert outcome(host, sql.format(t=table)) == right, sql
+        right = outcome(by_engine, host, sql, table)
+        assert outcome(by_us, host, sql, table) == right, sql
         answered += right is not None
     assert answered > QUERIES_PER_SEED / 2
 
@@ -179,7 +190,7 @@ def test_an_overflow_fails_as_in_the_engine(host, call):
 )
 def test_a_row_that_a_condition_guards_can_not_fail(host, call):
     sql = f"SELECT day, {call} FROM {{}} GROUP BY day ORDER BY day"
-    assert bits(ask(host, sql.format("kept"))) == bits(ask(host, sql.format(by_engine("kept"))))
+    assert by_us(host, sql) == by_engine(host, sql)
     assert reuses_partials(host, sql.format("kept"))
 
 
@@ -192,7 +203,7 @@ def test_a_row_that_a_condition_guards_can_not_fail(host, call):
 )
 def test_nor_can_one_that_a_filters_own_condition_guards(host, test):
     sql = f"SELECT day, sum(price) FROM {{}} WHERE {test} GROUP BY day ORDER BY day"
-    assert bits(ask(host, sql.format("kept"))) == bits(ask(host, sql.format(by_engine("kept"))))
+    assert by_us(host, sql) == by_engine(host, sql)
     assert reuses_partials(host, sql.format("kept"))
 
 
@@ -213,5 +224,6 @@ def test_a_row_group_of_more_terms_than_a_sliced_sum_holds(shared_cluster, tmp_p
     rows = pa.table({"k": np.arange(count) % 64 == 0, "x": terms})
     publish_rows(shared_cluster, tmp_path, "long", rows, row_group_size=count - 10)
     for sql in "SELECT sum(x) FROM {}", "SELECT k, avg(x) FROM {} GROUP BY k ORDER BY k":
-        answers = (ask(shared_cluster.host, sql.format(t)) for t in ("long", by_engine("long")))
-        assert bits(next(answers)) == bits(next(answers))
+        assert by_us(shared_cluster.host, sql, "long") == by_engine(
+            shared_cluster.host, sql, "long"
+        )
