@@ -85,4 +85,4 @@ busy machine. Only a dictionary that spans row groups would remove that work, an
 0.5.0 made `avg` over a window join a third slower, since [exact sums](exact-sums.md) have states of 64 bytes that were copied twice
 for each merge. In its profile, merging was 11% and adding 8%. Merging in place left 5%. Sorting the index was another 8%: on a table
 that is sorted by symbol, each key's entries were a few runs, and those are now merged. Together, "quotes around a day's trades" takes
-0.89 of 0.5.0's processor time, where 0.4.0 took 0.73. What remains is the exact addition of the rows at each window's two ends.
+0.89 of 0.5.0's processor time, where that entry's figures put 0.4.0 at 0.73. What remains is the exact addition of the rows at each window's two ends.
