@@ -68,14 +68,14 @@ QuerySource::QuerySource(const Parts& parts, Versions& versions, Activity& activ
   versions.GiveWayIf([&workers = parts.workers] { return workers.HasQueue(); });
 }
 
-// A run that only fetches or computes ahead has no release.
+// A run that fetches ahead has no release.
 QuerySource::~QuerySource() {
   if (options_.purpose != mirror::Purpose::kQuery) claims_.Make();
 }
 
 void QuerySource::HideFromFollower() {
   hidden_from_follower_ = true;
-  claims_.KeepApart();
+  claims_.OnlyLook();
 }
 
 Result<Standing> QuerySource::Await(Standing least) {
@@ -198,6 +198,13 @@ Result<query::LoadedFooters> QuerySource::Footers(const query::FooterRequest& re
     if (footer) metadata_.push_back(footer->id());
   }
   return loaded;
+}
+
+// Nothing is fetched on a guess, and an announcement is not worth a wait.
+void QuerySource::AnnounceFooters(const query::FooterRequest& request) {
+  const Result<Standing> standing = Await(Standing::kAssumed);
+  if (standing.ok() && *standing != Standing::kAssumed && options_.refusal.ok())
+    footers_.FetchAhead(request);
 }
 
 Result<std::unique_ptr<fill::Fill>> QuerySource::StartFill(std::vector<format::FileChunks> needs,

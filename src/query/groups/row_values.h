@@ -44,6 +44,9 @@ class RowValues {
   const uint8_t* ValidOf(Node& node);
   // For a BOOLEAN: 1 where it is true, and 0 where it is false or null.
   const uint8_t* TruthOf(Node& node);
+  // For a WHERE: lists the rows for which it is true, and returns how many. `passed` has room for
+  // all. Unlike TruthOf, it does not fail on a row that an earlier side of an AND or OR decides.
+  size_t Select(Node& node, duck::SelectionVector& passed);
 
   static bool HasNumbers(const duck::LogicalType& type);
 
@@ -60,7 +63,9 @@ class RowValues {
   bool ComputeCase(Node& node);
   simd::Range RangeOf(Node& node);
 
-  // In engine_values.cc. Null if the column has no dictionary that is worth it.
+  // In engine_values.cc.
+  void PrepareEngine(Node& node);
+  // Null if the column has no dictionary that is worth it.
   duck::Vector* FromDictionary(Node& node);
   void ComputeEntries(Node& node, duck::Vector& dictionary);
 
@@ -68,6 +73,7 @@ class RowValues {
   std::vector<std::unique_ptr<Node>> nodes_;
   duck::expression_map_t<Node*> by_expression_;
   duck::DataChunk* rows_ = nullptr;
+  size_t row_count_ = 0;  // when they were opened
 };
 
 }  // namespace lacuna::query

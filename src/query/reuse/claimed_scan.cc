@@ -4,6 +4,9 @@
 #include <bit>
 #include <utility>
 
+#include "duckdb/planner/expression/bound_conjunction_expression.hpp"
+#include "duckdb/planner/expression/bound_function_expression.hpp"
+#include "query/prune/key_set.h"
 #include "query/reuse/purity.h"
 #include "query/reuse/row_group_keys.h"
 #include "query/reuse/store.h"
@@ -13,6 +16,8 @@
 namespace lacuna::query {
 namespace {
 
+// Listing fewer takes about as long as finding and making their claims.
+constexpr uint64_t kClaimedRowGroupsMin = 64;
 // An outline is longer only where the row groups are all alike.
 constexpr size_t kOutlineStripsMax = 1024;
 // Of the files that a scan opens, so many at each end get claims of their own. That is where the
@@ -42,6 +47,28 @@ void DecodeNote(std::string_view note, std::vector<Strip>& outline, uint64_t& pr
                        std::bit_cast<double>(in.U64()), in.U8()});
   }
   LACUNA_CHECK(in.done());
+}
+
+// Returns false if the test may depend on more than it adds.
+// NOLINTNEXTLINE(misc-no-recursion): only through the ANDs and ORs around a join's keys.
+bool AddTest(const duck::Expression& test, KeyWriter& key) {
+  if (IsPure(test)) {
+    key.Add(KeyPart::kScanFilter, Fingerprint(test));
+    return true;
+  }
+  key.Add(KeyPart::kScanFilter, static_cast<uint64_t>(test.GetExpressionType()));
+  if (const auto set = KeySetOf(test)) {
+    const std::optional<std::vector<int64_t>> keys = set->List();
+    if (!keys) return false;
+    ByteWriter listed;
+    for (const int64_t one : *keys) listed.U64(std::bit_cast<uint64_t>(one));
+    key.Add(KeyPart::kScanFilter, listed.view());
+    return AddTest(*test.Cast<duck::BoundFunctionExpression>().children.front(), key);
+  }
+  if (test.GetExpressionClass() != duck::ExpressionClass::BOUND_CONJUNCTION) return false;
+  const auto& parts = test.Cast<duck::BoundConjunctionExpression>().children;
+  key.Add(KeyPart::kScanFilter, parts.size());
+  return std::ranges::all_of(parts, [&](const ExpressionPtr& part) { return AddTest(*part, key); });
 }
 
 // All that decides which of a file's columns supplies it, and as what.
@@ -148,6 +175,7 @@ std::unique_ptr<ClaimedScan> ClaimedScan::For(duck::ClientContext& context, cons
                                               Trust trust) {
   // The pages of a version's new rows are made up for one query.
   if (QueryState::Of(context).reuse == nullptr || shape.unused_rows > 0 ||
+      shape.table->root->tree.summary.row_groups < kClaimedRowGroupsMin ||
       shape.table->name.starts_with(kAddedSince) || !RowGroupKeys::For(shape)) {
     return nullptr;
   }
@@ -172,10 +200,9 @@ bool ClaimedScan::MakeKeys() {
   }
   columns_ = key.Finish();
   const auto add_test = [&](const duck::Expression& test, std::string_view kind) {
-    if (!IsPure(test)) return false;
     KeyWriter own;
     own.Add(KeyPart::kScanFilter, kind);
-    own.Add(KeyPart::kScanFilter, Fingerprint(test));
+    if (!AddTest(test, own)) return false;
     tests_.push_back(own.Finish());
     return true;
   };
@@ -287,6 +314,7 @@ bool ClaimedScan::Settle(const MergeTree& tree, std::span<const RowGroup> listed
     }
   }
   if (!claims.relied_on.empty() && !query_.reuse->RelyOn(claims.relied_on, covered)) return false;
+  if (covered.row_groups + listed.size() < kClaimedRowGroupsMin) return true;
   KeyWriter series;
   series.Add(KeyPart::kColumn, columns_.view());
   for (const Digest& test : tests_) series.Add(KeyPart::kScanFilter, test.view());

@@ -1,6 +1,5 @@
 #include "query/reuse/leaf_scanner.h"
 
-#include "query/simd/nulls.h"
 #include "query/types/slice_rows.h"
 
 namespace lacuna::query {
@@ -11,8 +10,7 @@ constexpr uint64_t kTopBytesMax = uint64_t{4} << 20;
 }  // namespace
 
 LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, const ScanShape& shape)
-    : context_(context),
-      recipe_(recipe),
+    : recipe_(recipe),
       reader_(context, shape),
       tested_(context),
       make_groups_(context),
@@ -22,6 +20,7 @@ LeafScanner::LeafScanner(duck::ClientContext& context, const Recipe& recipe, con
     aggregates_.emplace(context, recipe);
     return;
   }
+  first_key_ = &tested_.Add(*recipe.groups[0]);
   for (const ExpressionPtr& key : recipe.groups) make_groups_.AddExpression(*key);
   for (const ExpressionPtr& input : recipe.inputs) make_inputs_.AddExpression(*input);
   groups_.Initialize(context, TypesOf(recipe.groups));
@@ -60,7 +59,7 @@ bool LeafScanner::Filter(duck::DataChunk& rows) {
   for (RowValues::Node* filter : filters_) {
     tested_.Open(rows);
     duck::SelectionVector passed(rows.size());
-    const size_t count = simd::ListRows({tested_.TruthOf(*filter), rows.size()}, passed.data());
+    const size_t count = tested_.Select(*filter, passed);
     if (count == 0) return false;
     if (count < rows.size()) SliceRows(rows, passed, count);
   }
@@ -70,8 +69,9 @@ bool LeafScanner::Filter(duck::DataChunk& rows) {
 // Each step leaves fewer rows for the next, which costs more for each.
 void LeafScanner::Compete(duck::DataChunk& rows, TopRows& partial) {
   groups_.Reset();
+  tested_.Open(rows);
+  groups_.data[0].Reference(tested_.VectorOf(*first_key_));
   make_groups_.SetChunk(rows);
-  make_groups_.ExecuteExpression(0, groups_.data[0]);
   duck::SelectionVector entrants(rows.size());
   const duck::idx_t count = partial.MayEnter(groups_.data[0], rows.size(), entrants);
   if (count == 0) return;

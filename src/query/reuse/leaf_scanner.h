@@ -33,13 +33,13 @@ class LeafScanner {
   bool Filter(duck::DataChunk& rows);
   void Compete(duck::DataChunk& rows, TopRows& partial);
 
-  duck::ClientContext& context_;
   const Recipe& recipe_;
   RowGroupReader reader_;
   RowValues tested_;
   std::vector<RowValues::Node*> filters_;
   std::optional<Accumulator> aggregates_;
   // For a top-N.
+  RowValues::Node* first_key_ = nullptr;
   duck::ExpressionExecutor make_groups_;
   duck::ExpressionExecutor make_inputs_;
   duck::DataChunk groups_;

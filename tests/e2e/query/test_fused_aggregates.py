@@ -73,7 +73,9 @@ def aggregate(draw):
         end.format(value) + " + 0",
         end.format(draw.choice(ORDERED[:-1])),
         f"count({draw.choice(['*', 'name', *ORDERED])})",
-        draw.choice(["stddev(price)", "corr(bid, size)", "bool_or(flag)", "arg_max(lot, id)"]),
+        f"{draw.choice(['stddev', 'var_pop'])}({value})",
+        f"{draw.choice(['corr', 'covar_samp', 'regr_intercept'])}({value}, {number(draw, 1)})",
+        draw.choice(["skewness(price)", "bool_or(flag)", "arg_max(lot, id)"]),
     ]
     call = draw.choice(forms)
     if draw.random() < 0.2:
@@ -177,6 +179,19 @@ def test_an_overflow_fails_as_in_the_engine(host, call):
 )
 def test_a_row_that_a_condition_guards_can_not_fail(host, call):
     sql = f"SELECT day, {call} FROM {{}} GROUP BY day ORDER BY day"
+    assert bits(ask(host, sql.format("kept"))) == bits(ask(host, sql.format(by_engine("kept"))))
+    assert reuses_partials(host, sql.format("kept"))
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "size = 100 OR (name LIKE 'option%' AND substr(name, 8)::INTEGER > 5)",
+        "flag OR (abs(short) < 100 AND short * short > 50)",
+    ],
+)
+def test_nor_can_one_that_a_filters_own_condition_guards(host, test):
+    sql = f"SELECT day, sum(price) FROM {{}} WHERE {test} GROUP BY day ORDER BY day"
     assert bits(ask(host, sql.format("kept"))) == bits(ask(host, sql.format(by_engine("kept"))))
     assert reuses_partials(host, sql.format("kept"))
 

@@ -4,10 +4,12 @@ The engine's takes over when a query must spill, or when a window has a call tha
 """
 
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pytest
 
 from harness.cluster import Cluster
+from harness.postgres import postgres_for
 from support.sql import ask, plain_duckdb, publish_rows
 
 ROWS = 60_000
@@ -16,7 +18,11 @@ SHARED = (
     *("sum(x) FILTER (id % 3 > 0)", "avg(small)", "min(zero)", "max(zero::FLOAT)"),
 )
 WEIGHTED = ("ema(x, 0.1)", "ema_stddev(x, ts, 40)", "time_weighted_avg(x, ts)")
-ENGINES_OWN = ("skewness(y)", "regr_slope(x, y)", "fsum(x)", "sum(DISTINCT x)")
+MOMENTS = (
+    *(f"{name}(x)" for name in ("sem", "skewness", "kurtosis", "kurtosis_pop")),
+    *(f"regr_{name}(x, y)" for name in ("slope", "intercept", "r2", "sxx", "syy", "sxy")),
+)
+ENGINES_OWN = ("product(y)", "regr_avgx(x, y)", "fsum(x)", "sum(DISTINCT x)")
 SLIDING = (
     "ROWS 2 PRECEDING",
     "ROWS 99 PRECEDING",
@@ -82,7 +88,7 @@ def has_our_operator(host, sql):
 @pytest.mark.parametrize("keys", ["PARTITION BY k", "PARTITION BY k % 2, k::VARCHAR", ""])
 @pytest.mark.parametrize("frame", SLIDING)
 def test_both_operators_and_any_row_groups_give_the_same_bits(host, frame, keys):
-    calls = (*SHARED, *WEIGHTED, "median(x)", "quantile_cont(x, 0.3)")
+    calls = (*SHARED, *WEIGHTED, *MOMENTS[1:5], "median(x)", "quantile_cont(x, 0.3)")
     ours, engines = (query(all, frame, keys=keys) for all in (calls, (*calls, "ntile(2)")))
     assert [has_our_operator(host, sql) for sql in (ours, engines)] == [True, False]
     answer = ask(host, ours)
@@ -92,11 +98,25 @@ def test_both_operators_and_any_row_groups_give_the_same_bits(host, frame, keys)
 
 @pytest.mark.parametrize("frame", [SLIDING[1], *OTHERS])
 def test_a_partition_rounds_alike_whatever_others_share_its_sort(host, frame):
-    calls = (*SHARED, *WEIGHTED, *ENGINES_OWN)
+    calls = (*SHARED, *WEIGHTED, *MOMENTS[1:5], *ENGINES_OWN)
     keys = "PARTITION BY k, ts // 1500"
     together = ask(host, query(calls, frame, keys=keys))
     alone = ask(host, query(calls, frame, "(FROM t WHERE k = 1)", keys))
     assert_same_bits(calls, alone, together.filter(together["k"].to_numpy() == 1))
+
+
+@pytest.mark.parametrize("frame", [SLIDING[1], SLIDING[7], OTHERS[3]])
+def test_so_does_one_on_the_postgresql_port(host, frame):
+    calls = ("sum(x)", "avg(x)", "stddev(x)", "avg(y::REAL)")
+    keys = "PARTITION BY k, ts - ts % 1500"
+    with postgres_for(host) as port, psycopg.connect(port.address) as link:
+        together, alone = (
+            link.execute(query(calls, frame, table, keys), binary=True).fetchall()
+            for table in ("t", "(SELECT * FROM t WHERE k = 1) AS one")
+        )
+    assert alone == [row for row in together if row[0] == 1] != []
+    own = ask(host, query(calls[:1], frame, "(FROM t WHERE k = 1)", keys))[1].to_pylist()
+    assert [row[1] for row in alone] == pytest.approx(own, rel=1e-12)
 
 
 @pytest.mark.parametrize("frame", [*SLIDING, *OTHERS])
@@ -112,6 +132,21 @@ def test_the_engines_operator_gives_duckdbs_values(host, frame):
     for i, call in enumerate(SHARED, 1):
         assert answer[i].is_null() == right[i].is_null(), call
         np.testing.assert_allclose(answer[i], right[i], rtol=1e-7, atol=1e-7, err_msg=call)
+
+
+@pytest.mark.parametrize("rows", [0, 1, 2, 3, 4, 37])
+@pytest.mark.parametrize(
+    "table", ["t", "(SELECT * REPLACE (id // 3 % 2 AS x, id // 5 AS y) FROM t)"]
+)
+def test_a_fold_of_moments_is_near_the_exact_form(host, table, rows):
+    """An offset that is not a constant gets exact states."""
+    folded, exact = (
+        ask(host, query(MOMENTS, f"ROWS {offset} PRECEDING", f"(FROM {table} WHERE id < 3000)"))
+        for offset in (rows, f"{rows} + id // 9000000 + (y > 1e9)::INTEGER")
+    )
+    for i, call in enumerate(MOMENTS, 1):
+        assert folded[i].is_null() == exact[i].is_null(), call
+        np.testing.assert_allclose(folded[i], exact[i], rtol=1e-8, atol=1e-8, err_msg=call)
 
 
 @pytest.mark.release_only

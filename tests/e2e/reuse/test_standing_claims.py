@@ -9,6 +9,7 @@ import pyarrow as pa
 import pytest
 
 from harness.host_client import HostConnection
+from support.following import Hours, rest
 from support.reuse import reusing_and_afresh, save
 
 FILE_ROWS = 60
@@ -25,6 +26,7 @@ def rows_of_file(number, seed=0, rows=FILE_ROWS):
             "sym": pa.array(["A", "B", "C", None]).take(draw.integers(4, size=rows)),
             "price": draw.random(rows) * 100,
             "size": draw.integers(1, 1000, size=rows, dtype=np.int32),
+            "part": ids // 1200,
             "lot": draw.integers(1, 1000, size=rows, dtype=np.int32),
         }
     )
@@ -60,6 +62,32 @@ def test_a_query_after_an_append_lists_only_the_last_files(make_cluster, tmp_pat
     known = host.query(TOTALS)["stats"]
     assert known["reuse"]["answer"] and known["reuse"]["row_groups"] == 420 * 3
     assert known["chunks_needed"] == 420 * 9
+
+
+@pytest.mark.parametrize("key", ["sym", "lot"])
+def test_so_does_one_that_joins_a_small_table(cluster, tmp_path, key):
+    append(cluster, tmp_path, range(200))
+    weights = {"sym": list("ABC")} if key == "sym" else {"lot": np.arange(0, 1000, 2, np.int32)}
+    rows = pa.table(weights | {"w": np.arange(len(weights[key]))})
+    cluster.publish("weights", save(tmp_path / "weights.parquet", rows))
+    sql = f"SELECT sum(size * w) FROM t JOIN weights USING ({key})"
+    assert chunks_listed(cluster.host.query(sql)) > 200 * 6
+    append(cluster, tmp_path, [200])
+    answer = cluster.host.query(sql)
+    assert chunks_listed(answer) <= 12 * 6
+    assert answer["rows"] == cluster.host.rows(f"{sql} HAVING median(w) >= 0")
+
+
+def test_pages_that_a_joins_keys_have_pruned_are_opened_for_other_keys(cluster, tmp_path):
+    append(cluster, tmp_path, range(200))
+    parts = "SELECT part, count(*) n, sum(size) FROM t GROUP BY 1"
+    sql = f"SELECT part, n * w FROM ({parts}) JOIN weights USING (part) ORDER BY 1"
+    for number, keys in enumerate(([1, 3, 8], [1, 5, 8], [1, 5, 8], [1, 3, 5, 8])):
+        rows = pa.table({"part": keys, "w": [number] * len(keys)})
+        cluster.publish("weights", save(tmp_path / f"w{number}.parquet", rows), "--replace-all")
+        answer = cluster.host.query(sql)
+        assert answer["rows"] == [[key, 1200 * number] for key in keys]
+        assert (chunks_listed(answer) < 10) == (number == 2), answer["stats"]
 
 
 def test_a_moving_bound_lists_only_the_files_near_it(cluster, tmp_path):
@@ -124,6 +152,25 @@ def test_chunks_that_are_passed_over_count_as_used(make_cluster, tmp_path):
     assert host.query(TOTALS)["stats"]["bytes_fetched"] == 0
 
 
+@pytest.mark.parametrize("stated", [False, True])
+def test_a_host_goes_on_following_a_query_that_passes_over_its_history(cluster, stated):
+    hours = Hours(cluster)
+    for _ in range(6):
+        hours.append()
+    sql = "SELECT sum(a), count(*) FROM t"
+    if stated:
+        cluster.host.run("follow", sql)
+    cluster.host.query(sql)
+    for turn in range(12):
+        hours.append()
+        follows = stated or turn >= 4
+        hours.followed(cluster.host) if follows else rest(cluster.host)
+        answer = cluster.host.query(sql)
+        assert answer["rows"][0][0] == sum(rows["a"].to_numpy().sum() for rows in hours.published)
+        assert chunks_listed(answer) <= 60
+        assert not follows or answer["stats"]["bytes_fetched"] == 0
+
+
 def test_a_fetch_lists_only_what_is_new(cluster, tmp_path):
     append(cluster, tmp_path, range(100))
 
@@ -146,6 +193,7 @@ class History:
         self.types = {}
         self.versions = []
         self.append(280, "--by-values")
+        self.weigh()
 
     def publish(self, *arguments):
         self.versions.append(self.cluster.publish("t", *arguments))
@@ -163,6 +211,14 @@ class History:
             folder = self.write(f"{self.files:05}", rows_of_file(self.files))
             self.files += 1
         self.publish(folder, "--append", *flags)
+
+    def weigh(self):
+        keys = {"sym": self.draw.sample("ABCD", 2), "k": self.draw.sample(range(14), 2)}
+        rows = pa.table(keys | {"w": self.draw.sample(range(9), 2)})
+        path = save(
+            self.folder / f"weights-{len(self.versions)}-{self.draw.random()}.parquet", rows
+        )
+        self.cluster.publish("weights", path, "--replace-all")
 
     def any_id(self):
         return self.draw.randrange(self.files * FILE_ROWS)
@@ -213,6 +269,8 @@ class History:
             self.start_a_column_afresh,
             self.widen,
             self.compact,
+            self.weigh,
+            self.weigh,
         ]
         return self.draw.sample(often * 2 + once, 2 * len(often) + len(once))
 
@@ -225,6 +283,9 @@ QUERIES = [
     "SELECT _file LIKE '%1.parquet', sum(size) FROM t {where} GROUP BY 1",
     "SELECT id, size FROM t {where} ORDER BY price * size LIMIT 7",
     "SELECT * FROM (SELECT avg(size) FROM t {where}), (SELECT stddev(lot) FROM t WHERE id % 2 = 0)",
+    "SELECT w, stddev(price) FROM (FROM t {where}) JOIN weights USING (sym) GROUP BY 1 ORDER BY 1",
+    "SELECT sum(size * w) FROM (FROM t {where}) JOIN weights ON k = part",
+    "SELECT sum(n * w) FROM (SELECT part k, count(*) n FROM t {where} GROUP BY 1) JOIN weights USING (k)",
 ]
 FILTERS = [
     "",
