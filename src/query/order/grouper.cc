@@ -25,9 +25,10 @@ uint32_t Grouper::Values::OfNull() {
 }
 
 uint32_t Grouper::Values::OfText(const duck::string_t& text) {
-  std::string key = "+";
+  thread_local std::string key;  // so that a known text costs no allocation
+  key = "+";
   key.append(BytesOf(static_cast<uint32_t>(text.GetSize()))).append(text.GetData(), text.GetSize());
-  const auto [known, added] = by_key.try_emplace(std::move(key), keys.size());
+  const auto [known, added] = by_key.try_emplace(key, keys.size());
   if (added) keys.push_back(known->first);
   return known->second;
 }

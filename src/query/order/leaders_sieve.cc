@@ -28,6 +28,8 @@ class Leaders : public duck::OperatorState {
   }
 
   void Sift(duck::DataChunk& rows, duck::DataChunk& out) {
+    if (IsFull()) Forget();
+    if (is_idle_) return out.Reference(rows);
     Read(rows);
     duck::SelectionVector kept(rows.size());
     size_t count = 0;
@@ -39,18 +41,25 @@ class Leaders : public duck::OperatorState {
       kept.set_index(count++, row);
       Admit(groups_[row], ordinals_[row]);
     }
+    rows_seen_ += rows.size();
+    rows_kept_ += count;
     if (backwards) std::reverse(kept.data(), kept.data() + count);
     if (count > 0) out.Slice(rows, kept, count);
   }
 
  private:
+  bool IsFull() const { return limits_.size() > kGroupsMax || leader_count_ > kLeadersMax; }
+
+  void Forget() {
+    grouper_.Clear();
+    limits_.clear();
+    heaps_.clear();
+    leader_count_ = 0;
+    // With so many groups, numbering them costs more than the few dropped rows would.
+    is_idle_ = rows_kept_ > rows_seen_ / 2;
+  }
+
   void Read(duck::DataChunk& rows) {
-    if (limits_.size() > kGroupsMax || leader_count_ > kLeadersMax) {
-      grouper_.Clear();
-      limits_.clear();
-      heaps_.clear();
-      leader_count_ = 0;
-    }
     values_.Reset();
     executor_.Execute(rows, values_);
     grouper_.Number(values_.data, {groups_.data(), rows.size()});
@@ -92,6 +101,9 @@ class Leaders : public duck::OperatorState {
   std::vector<int64_t> limits_;              // by group: no later row is among its first
   std::vector<std::vector<int64_t>> heaps_;  // by group: its first rows so far
   size_t leader_count_ = 0;
+  size_t rows_seen_ = 0;
+  size_t rows_kept_ = 0;
+  bool is_idle_ = false;
   std::array<uint32_t, STANDARD_VECTOR_SIZE> groups_{};
   std::array<int64_t, STANDARD_VECTOR_SIZE> ordinals_{};
 };

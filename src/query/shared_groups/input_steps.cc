@@ -6,7 +6,6 @@
 
 #include "duckdb/planner/operator/logical_filter.hpp"
 #include "query/plan/substitute.h"
-#include "query/simd/nulls.h"
 #include "query/types/expressions.h"
 #include "query/types/slice_rows.h"
 
@@ -63,9 +62,7 @@ void StepRunner::Stage::Filter(duck::DataChunk& rows) {
     for (RowValues::Node* condition : conditions_) {
       if (passed_.size() == 0) return;
       values_.Open(passed_);
-      keep([&](duck::SelectionVector& kept) {
-        return simd::ListRows({values_.TruthOf(*condition), passed_.size()}, kept.data());
-      });
+      keep([&](duck::SelectionVector& kept) { return values_.Select(*condition, kept); });
     }
   } catch (const std::runtime_error&) {
     // The engine knows whether the failure counts: another condition may drop that row.

@@ -9,9 +9,11 @@
 #include <utility>
 
 #include "base/mutex.h"
+#include "duckdb/execution/operator/projection/physical_projection.hpp"
 #include "duckdb/parallel/task_scheduler.hpp"
 #include "query/plan/memory_steps.h"
 #include "query/plan/substitute.h"
+#include "query/shared_groups/distinct_rows.h"
 #include "query/shared_groups/group_adder.h"
 
 namespace lacuna::query {
@@ -284,10 +286,23 @@ class LogicalSharedGroups : public Substitute {
  public:
   explicit LogicalSharedGroups(std::function<void()> decline) : decline_(std::move(decline)) {}
 
-  duck::PhysicalOperator& CreatePlan(duck::ClientContext& /*context*/,
+  duck::PhysicalOperator& CreatePlan(duck::ClientContext& context,
                                      duck::PhysicalPlanGenerator& planner) override {
-    auto& op = children[0]->Cast<duck::LogicalAggregate>();
-    LogicalOperator* rows = op.children[0].get();
+    LogicalOperator& op = *children[0];
+    if (op.type != Type::LOGICAL_DISTINCT)
+      return Plan(planner, op.Cast<duck::LogicalAggregate>(), op.children[0].get());
+    auto [aggregate, columns] = AsGroups(context, op.Cast<duck::LogicalDistinct>());
+    if (!aggregate || !GroupSpec::Takes(*aggregate)) return planner.CreatePlan(op);
+    auto& groups = Plan(planner, *aggregate, op.children[0].get());
+    auto& rows =
+        planner.Make<duck::PhysicalProjection>(types, std::move(columns), estimated_cardinality);
+    rows.children.push_back(groups);
+    return rows;
+  }
+
+ private:
+  duck::PhysicalOperator& Plan(duck::PhysicalPlanGenerator& planner, duck::LogicalAggregate& op,
+                               LogicalOperator* rows) const {
     std::vector<InputStep> below = TakeInputSteps(rows);
     auto& input = planner.CreatePlan(*rows);
     auto& groups = planner.Make<PhysicalSharedGroups>(op, std::move(below), decline_);
@@ -295,9 +310,19 @@ class LogicalSharedGroups : public Substitute {
     return groups;
   }
 
- private:
   const std::function<void()> decline_;
 };
+
+bool MaySuit(const LogicalOperator& op) {
+  if (op.type == Type::LOGICAL_DISTINCT) {
+    return std::ranges::any_of(op.Cast<duck::LogicalDistinct>().distinct_targets, [](auto& key) {
+      return key->return_type.InternalType() == duck::PhysicalType::VARCHAR;
+    });
+  }
+  if (op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return false;
+  const auto& aggregate = op.Cast<duck::LogicalAggregate>();
+  return GroupSpec::Takes(aggregate) && GroupSpec::Pays(aggregate);
+}
 
 // With `is_taken`, another operator of ours stands for `plan` already.
 void Replace(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan,
@@ -306,10 +331,7 @@ void Replace(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& pl
   for (auto& child : plan->children)
     Replace(context, child, BeforeAnswerBelow(*plan, before_answer),
             dynamic_cast<Substitute*>(plan.get()) != nullptr);
-  if (is_taken || plan->type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return;
-  auto& op = plan->Cast<duck::LogicalAggregate>();
-  if (!GroupSpec::Takes(op) || !GroupSpec::Pays(op) ||
-      op.children[0]->EstimateCardinality(context) < kRowsMin ||
+  if (is_taken || !MaySuit(*plan) || plan->children[0]->EstimateCardinality(context) < kRowsMin ||
       HasTakenStep(context, MemoryStep::kUseEnginesGroups)) {
     return;
   }

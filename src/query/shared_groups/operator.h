@@ -1,4 +1,4 @@
-// GROUP BY for many rows, with one table of groups for all threads.
+// GROUP BY and DISTINCT for many rows, with one table of groups for all threads.
 //
 // Each thread groups a row group's worth of rows by their dictionary codes (local_groups.h), and
 // then merges those groups into the shared table (shared_table.h). So a text key is hashed once for

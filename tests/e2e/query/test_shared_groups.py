@@ -124,6 +124,30 @@ def test_edges(host, sql):
     assert_as_the_engines(host, sql)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_generated_distinct_rows(host, seed):
+    """A list among the columns leaves the query to the engine."""
+    draw, shared = random.Random(seed), 0
+    for _ in range(20):
+        keys = [draw.choice(["contract", "symbol", "side"]), *draw.sample(KEYS, draw.randrange(2))]
+        listed = ", ".join(dict.fromkeys(keys))
+        order = [
+            f"{key} {draw.choice(['ASC', 'DESC'])} NULLS {draw.choice(['FIRST', 'LAST'])}"
+            for key in draw.sample(["ts", "scattered", "size", "huge", "wild", "day"], draw.choice([0, 1, 1, 2]))
+        ]  # fmt: skip
+        others = ", ".join(["id", *draw.sample(KEYS, 2)])
+        sql = f"SELECT DISTINCT ON ({listed}) {others}@ FROM awkward ORDER BY {', '.join([listed, *order])}"
+        if draw.random() < 0.25:
+            sql = f"SELECT DISTINCT {listed}@ FROM awkward ORDER BY ALL"
+        plain = sql.replace("@", f", [{keys[0]}]")
+        assert not is_shared(host, plain), plain
+        expected = ask(host, plain)
+        expected = expected.remove_column(expected.num_columns - 1)
+        assert_identical(ask(host, sql.replace("@", "")), expected, sql)
+        shared += is_shared(host, sql.replace("@", ""))
+    assert shared >= 8
+
+
 def test_the_two_zeros_are_one_group(host):
     sql = "SELECT narrow * 0::FLOAT, count(DISTINCT id) FROM awkward GROUP BY 1 ORDER BY 1"
     groups = rows_of(ask(host, sql))
