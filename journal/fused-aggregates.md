@@ -62,6 +62,8 @@ The page reader alone took the totals from 2.25 to 1.71 in one round, and VWAP f
 symbol from 2.40 to 1.32, and a `corr` with a `stddev` from 4.42 to 1.33. Row groups of 200 rows gain about an eighth.
 
 Under the same load, on the writer's files, the totals took Polars 4.38 seconds and VWAP took DuckDB 6.50. Each was the better of the two.
+In one run of `python -m bench.herd.warm --market equities --seed 1 --files 4`, also on the busy machine, the totals took 0.32 of the
+better rival's processor time and VWAP 0.38. Release 0.5.0 took 0.86 and 0.80.
 
 ## What it costs
 
@@ -76,6 +78,8 @@ Under the same load, on the writer's files, the totals took Polars 4.38 seconds 
 - The first cutter took the size of a term and put its sign back on each slice. One that cuts towards zero only where the words meet takes
   0.9 ns in place of 1.6.
 - A cache of recent values, for keys with no dictionary, made buckets of time twice as slow to number. Runs are now looked for first.
+- We took a filter for a value that is true. But the engine computes every side of an `OR` as a value, and skips decided rows as a filter. So
+  a guarded cast failed, and such a query lost its partials.
 - The processor's own gather took 0.47 ns a value against 0.62. It is far slower on processors with the fix for Downfall, so it is not used.
 - Counting the codes of an ungrouped sum took 0.73 ns a row, against 0.62 to look them up. For doubles it would save about a twentieth
   of the totals, and for nothing else.
