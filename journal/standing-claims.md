@@ -98,6 +98,6 @@ would each save about 0.2 ms. Neither is built.
 
 - A scan whose footers don't fit in a thirty-second of `memory_limit`, or in 512 MiB, has no partials and so makes no claims. At 8 GB that is
   about 600,000 row groups of two columns. It could be merged a wave at a time, since a prefix's closed pieces are final.
-- A top-N with a probe, and a left join with a small table, still list every row group.
+- A top-N with a probe still lists every row group.
 - Row groups whose chunks are all alike give no piece a natural end, so their outlines are too long to keep.
 - Claims don't outlast a restart.

@@ -9,6 +9,7 @@
 
 #include "duckdb/execution/physical_plan_generator.hpp"
 #include "duckdb/planner/operator/logical_column_data_get.hpp"
+#include "duckdb/planner/operator/logical_comparison_join.hpp"
 #include "duckdb/planner/operator/logical_extension_operator.hpp"
 #include "query/plan/recipe_writer.h"
 #include "query/plan/small_side.h"
@@ -104,6 +105,22 @@ std::optional<Recipe> AnyRecipeOf(duck::ClientContext& context, duck::LogicalOpe
   }
 }
 
+// Null unless `op` aggregates a scan that is the left side of left joins.
+duck::LogicalGet* LeftJoinedScanOf(duck::LogicalOperator& op) {
+  using Type = duck::LogicalOperatorType;
+  if (op.type != Type::LOGICAL_AGGREGATE_AND_GROUP_BY) return nullptr;
+  bool joined = false;
+  for (duck::LogicalOperator* below = op.children[0].get();; below = below->children[0].get()) {
+    if (PlanOf(*below) != nullptr) return joined ? &below->Cast<duck::LogicalGet>() : nullptr;
+    if (below->type == Type::LOGICAL_COMPARISON_JOIN &&
+        below->Cast<duck::LogicalComparisonJoin>().join_type == duck::JoinType::LEFT) {
+      joined = true;
+    } else if (below->type != Type::LOGICAL_PROJECTION && below->type != Type::LOGICAL_FILTER) {
+      return nullptr;
+    }
+  }
+}
+
 // Conditions are in no partial's key, so they only choose row groups. The recipe drops the rows.
 ScanShape WithoutConditions(ScanShape shape) {
   shape.conditions.clear();
@@ -150,9 +167,9 @@ struct MergedAggregates::Scan {
   ScanPlan& plan;
   ScanShape shape;
   const ScanShape read = WithoutConditions(shape);
-  const duck::LogicalOperator* aggregate = nullptr;  // These two are empty if it is only fetched.
-  std::optional<Recipe> recipe;
-  std::unique_ptr<ClaimedScan> claimed;  // that has listed it
+  const duck::LogicalOperator* aggregate = nullptr;  // null if it is only fetched
+  std::optional<Recipe> recipe;                      // once it is known
+  std::unique_ptr<ClaimedScan> claimed;              // that has listed it
   // The rest is for an abridged list.
   bool abridged = false;
   std::optional<MergeRun> run;
@@ -176,6 +193,9 @@ MergedAggregates::~MergedAggregates() = default;
 void MergedAggregates::FindRecipes(duck::LogicalOperator& op) {
   auto recipe = UnlessItFails(query_, [&] { return AnyRecipeOf(context_, op, Listing::kToCome); });
   if (!recipe) {
+    // Its recipe needs the other side's rows, which the same fill will bring.
+    if (duck::LogicalGet* const get = LeftJoinedScanOf(op))
+      (scans_[PlanOf(*get)] = std::make_unique<Scan>(*get))->aggregate = &op;
     for (const auto& child : op.children) FindRecipes(*child);
     return;
   }
@@ -256,6 +276,21 @@ void MergedAggregates::PlanInFull(Scan& scan) {
   if (!scan.plan.wave) scan.plan.sifted = std::make_shared<std::vector<RowGroup>>(*std::move(all));
 }
 
+// For a scan that was abridged before its recipe was known. Returns whether it may stay so.
+bool MergedAggregates::TakeUpLeftJoin(Scan& scan, duck::LogicalOperator& op) {
+  if (!scan.wave) return false;
+  scan.recipe =
+      UnlessItFails(query_, [&] { return AnyRecipeOf(context_, op, Listing::kAbridged); });
+  if (!scan.recipe) return false;
+  LACUNA_CHECK(PlanOf(*scan.recipe->scan) == &scan.plan);
+  std::vector<RowGroup> listed = scan.wave->row_groups;
+  if (!ListWhatMustBeRead(scan, listed)) return false;
+  if (listed.size() == scan.wave->row_groups.size()) return true;
+  query_.FinishFills();  // The next fill must not count these chunks as missing too.
+  scan.wave = StartWave(query_, scan.shape, listed);
+  return true;
+}
+
 // Null if its fill did not fit, if the partials are too large, or if a claim has fallen meanwhile.
 Rows MergedAggregates::ComputeAbridged(Scan& scan) {
   return UnlessItFails(query_, [&]() -> Rows {
@@ -317,7 +352,8 @@ Rows MergedAggregates::Compute(duck::LogicalOperator& root, duck::LogicalOperato
   if (const auto found = std::ranges::find(scans_, &op, aggregate_of); found != scans_.end())
     scan = std::move(scans_.extract(found).mapped());
   if (scan && scan->abridged) {
-    if (Rows rows = ComputeAbridged(*scan)) return rows;
+    const bool has_recipe = scan->recipe || TakeUpLeftJoin(*scan, op);
+    if (Rows rows = has_recipe ? ComputeAbridged(*scan) : nullptr) return rows;
     PlanInFull(*scan);
   }
   std::optional<Recipe> recipe = AnyRecipeOf(context_, op, Listing::kDone);

@@ -47,6 +47,7 @@ class MergedAggregates {
   bool ListWhatMustBeRead(Scan& scan, std::vector<RowGroup>& listed);
   std::optional<std::vector<RowGroup>> ListAgain(Scan& scan);
   void PlanInFull(Scan& scan);
+  bool TakeUpLeftJoin(Scan& scan, duck::LogicalOperator& op);
   Rows ComputeAbridged(Scan& scan);
   Rows ComputeInFull(Scan& scan, const std::shared_ptr<const Wave>& wave);
   Rows ComputeJoined(Scan& scan, bool may_be_series);

@@ -26,7 +26,7 @@ using Type = duck::LogicalOperatorType;
 bool IsWholeScan(duck::LogicalOperator& op, Listing listing) {
   const ScanPlan* plan = PlanOf(op);
   if (plan == nullptr || !plan->goals.empty() || plan->on_demand) return false;
-  if (listing == Listing::kToCome) return true;
+  if (listing != Listing::kDone) return true;
   if (plan->wave) return plan->wave->row_groups.size() > 1;
   if (plan->sifted) return plan->sifted->size() > 1;
   return !plan->watchers.empty() &&

@@ -64,13 +64,13 @@ def test_a_query_after_an_append_lists_only_the_last_files(make_cluster, tmp_pat
     assert known["chunks_needed"] == 420 * 9
 
 
-@pytest.mark.parametrize("key", ["sym", "lot"])
-def test_so_does_one_that_joins_a_small_table(cluster, tmp_path, key):
+@pytest.mark.parametrize(("join", "key"), [("", "sym"), ("", "lot"), ("LEFT", "sym")])
+def test_so_does_one_that_joins_a_small_table(cluster, tmp_path, join, key):
     append(cluster, tmp_path, range(200))
     weights = {"sym": list("ABC")} if key == "sym" else {"lot": np.arange(0, 1000, 2, np.int32)}
     rows = pa.table(weights | {"w": np.arange(len(weights[key]))})
     cluster.publish("weights", save(tmp_path / "weights.parquet", rows))
-    sql = f"SELECT sum(size * w) FROM t JOIN weights USING ({key})"
+    sql = f"SELECT sum(size * w) FROM t {join} JOIN weights USING ({key})"
     assert chunks_listed(cluster.host.query(sql)) > 200 * 6
     append(cluster, tmp_path, [200])
     answer = cluster.host.query(sql)
@@ -150,6 +150,31 @@ def test_chunks_that_are_passed_over_count_as_used(make_cluster, tmp_path):
     host.run("evict", "--all", f"--keep={host.status()['disk_bytes'] * 3 // 4}")
     assert host.status()["held_chunks"] < held
     assert host.query(TOTALS)["stats"]["bytes_fetched"] == 0
+
+
+def test_a_query_that_outgrows_the_budget_is_still_answered(make_cluster, tmp_path):
+    """Its own fill then evicts what it has passed over, until it has to run as a series."""
+    cluster, host, afresh = reusing_and_afresh(make_cluster)
+    host.restart(disk_budget="16M")
+    append(cluster, tmp_path, range(30), rows=15_000)
+    listed = []
+    for first in range(30, 130, 5):
+        append(cluster, tmp_path, range(first, first + 5), rows=15_000)
+        answer, expected = host.query(TOTALS), afresh.query(TOTALS)
+        assert answer["rows"] == expected["rows"]
+        listed.append(chunks_listed(answer))
+        if expected["stats"]["bytes_needed"] < 12_000_000:
+            assert host.query(f"{TOTALS} -- again", "--fetch-limit=0")["rows"] == answer["rows"]
+    assert min(listed) < 100 and expected["stats"]["bytes_needed"] > 16_000_000
+
+
+def test_too_many_groups_in_the_new_rows_leave_the_whole_scan_to_the_engine(cluster, tmp_path):
+    append(cluster, tmp_path, range(100))
+    sql = "SELECT count(*), sum(n)::BIGINT FROM (SELECT id, count(*) n FROM t GROUP BY 1)"
+    assert cluster.host.rows(sql) == [[6000, 6000]]
+    append(cluster, tmp_path, [100], rows=90_000)
+    for text in (sql, f"{sql} -- again"):
+        assert cluster.host.rows(text) == [[96_000, 96_000]]
 
 
 @pytest.mark.parametrize("stated", [False, True])
@@ -284,6 +309,8 @@ QUERIES = [
     "SELECT id, size FROM t {where} ORDER BY price * size LIMIT 7",
     "SELECT * FROM (SELECT avg(size) FROM t {where}), (SELECT stddev(lot) FROM t WHERE id % 2 = 0)",
     "SELECT w, stddev(price) FROM (FROM t {where}) JOIN weights USING (sym) GROUP BY 1 ORDER BY 1",
+    "SELECT w, stddev(price), count(*) FROM (FROM t {where}) LEFT JOIN weights USING (sym) GROUP BY 1",
+    "SELECT w, median(price) FROM (FROM t {where}) LEFT JOIN weights USING (sym) GROUP BY 1 ORDER BY 1",
     "SELECT sum(size * w) FROM (FROM t {where}) JOIN weights ON k = part",
     "SELECT sum(n * w) FROM (SELECT part k, count(*) n FROM t {where} GROUP BY 1) JOIN weights USING (k)",
 ]
