@@ -52,7 +52,9 @@ void Copier::Advance(const Change& change) {
     std::optional<RepairSchedule::Job> job = schedule_.Next(Clock::now());
     if (!job) break;
     // Otherwise the copies fill the queues of the links, and every head check waits in those.
-    if (job->near) net::LinkQueue::OfProcess().KeepShortUntil(After(kNearJobTime));
+    // It applies to publishers' uploads too, so the odd page is no reason for it.
+    if (job->near && job->kind == RepairSchedule::Job::Kind::kPieces)
+      net::LinkQueue::OfProcess().KeepShortUntil(After(kNearJobTime));
     ++threads_;
     std::stop_token give_up = calls_[job->source].get_token();
     RunInBackground([this, job = *std::move(job), give_up] { Run(job, give_up); });
