@@ -24,7 +24,7 @@ Each row has the changes above it too.
 | The size is checked exactly only near a limit, and the mirror has segments | 167 | 17.4 | 5.5 | 16.5 |
 | Upper pages are opened 65,000 files ahead | 141 | 13.9 | 3.7 | 19 |
 
-With 32 GB, where the scan is one fill and not three, the last two rows took 11.5 to 14.3 s, and 13.4. The table of 120 columns needs
+A later run of the last row took 14.5 s, and one at a load of 290 took 39. With 32 GB, where the scan is one fill and not three, the last two rows took 11.5 to 14.3 s, and 13.4. The table of 120 columns needs
 17 GB at that length, and was not built again.
 
 A scan may be refused for its size after its first step, so nothing is fetched ahead until the second. Nor is it for a walk that has a

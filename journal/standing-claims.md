@@ -58,7 +58,7 @@ The load was 60 to 70 on 32 cores, so only processor times deserve trust. They a
 | `python -m bench.long_table --steps repeat` | Before | After |
 |---|---|---|
 | A sum after an append, 60,000 row groups of 120 columns | 590 processor ms, and a wait of 640 to 740 ms | 26 to 37, and 16 to 133 ms |
-| The same, 600,000 row groups of 12 columns | 8,200, and 6.9 to 7.2 s | A wait of 18 to 43 ms, and 62 to 202 ms at a load of 290 |
+| The same, 600,000 row groups of 12 columns | 8,200, and 6.9 to 7.2 s | 37, and 12 to 73 ms over ten appends. At a load of 290 the wait was 62 to 202 ms. |
 | The first sum on an empty host, at 60,000 | 5.5 processor s | 5.3 |
 
 On a live table, one host subscribed to totals by channel, with three origins. All its processor time is counted, over its updates.
