@@ -56,6 +56,19 @@ earlier releases stored, and side by side with 0.5.0:
 and failed that of the large ones, so much of its scan was done twice. With one group for 64 rows allowed in place of 256, it takes
 0.43 s and not 0.81. One thread merges each piece, and that was not timed on more than four threads.
 
+## The first row of each key
+
+The twelve queries have no such query by contract, and it turned out to be slower than stock DuckDB. The sieve of leading rows forgets
+its groups at 65,536, so it dropped few rows, and the engine then built a sort key for each. `DISTINCT ON` by text is now a `GROUP BY`
+of extremes. A filter on `row_number() = 1` gets such a step below its window, and a sieve that keeps most rows stops looking.
+
+| The last trade of each contract | Before | Now | Stock DuckDB |
+|---|--:|--:|--:|
+| `DISTINCT ON (contract)` | 6.1 | 1.9 | 3.8 |
+| `QUALIFY row_number() OVER (...) = 1` | 6.6 | 3.7 | 5.4 |
+
+The window still sorts the rows that are left, one for each key. More than one row for each of very many keys gains nothing.
+
 ## What lost
 
 | Idea | Result |

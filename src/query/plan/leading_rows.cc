@@ -12,6 +12,7 @@
 #include "query/order/ordinals.h"
 #include "query/order/parts.h"
 #include "query/plan/scan_order.h"
+#include "query/shared_groups/operator.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {
@@ -81,6 +82,52 @@ std::optional<size_t> UpperLimit(duck::ClientContext& context, const duck::Expre
   return rows >= 1 && rows <= kRowsMax ? std::optional<size_t>(rows) : std::nullopt;
 }
 
+// For a window of which only each partition's first row is wanted. Sorting a million partitions
+// takes three times as long as choosing those rows as DISTINCT ON does, so that is put below it.
+// Returns false, and does nothing, unless shared_groups/operator.h can run that.
+bool KeepFirstRows(duck::ClientContext& context, duck::LogicalWindow& window) {
+  // The call with the longest order is the one that settles ties.
+  const BoundWindowExpression* longest = nullptr;
+  for (const ExpressionPtr& one : window.expressions) {
+    const auto& call = one->Cast<BoundWindowExpression>();
+    if (call.GetExpressionType() != ExpressionType::WINDOW_ROW_NUMBER || call.IsVolatile() ||
+        (longest != nullptr &&
+         call.GetSharedOrders(*longest) < std::min(call.orders.size(), longest->orders.size()))) {
+      return false;
+    }
+    if (longest == nullptr || call.orders.size() > longest->orders.size()) longest = &call;
+  }
+  if (longest == nullptr) return false;
+  duck::unique_ptr<LogicalOperator>& input = window.children[0];
+  input->ResolveOperatorTypes();
+  const auto is_text = [](const ExpressionPtr& key) { return SortsAsBytes(key->return_type); };
+  const auto is_key = [](const ExpressionPtr& key) { return IsKeyType(key->return_type); };
+  const auto is_place = [](const duck::BoundOrderByNode& key) {
+    return key.expression->return_type == duck::LogicalType::BIGINT &&
+           key.type == duck::OrderType::ASCENDING &&
+           key.null_order == duck::OrderByNullType::NULLS_LAST;
+  };
+  if (!std::ranges::any_of(longest->partitions, is_text) ||
+      !std::ranges::all_of(longest->partitions, is_key) ||
+      !HasOrdinals(longest->orders[0].expression->return_type) ||
+      !std::all_of(longest->orders.begin() + 1, longest->orders.end(), is_place) ||
+      std::ranges::any_of(input->types, &duck::LogicalType::IsNested) ||
+      !MayShareGroups(context, *input)) {
+    return false;
+  }
+  duck::vector<ExpressionPtr> keys;
+  for (const ExpressionPtr& key : longest->partitions) keys.push_back(key->Copy());
+  auto firsts =
+      duck::make_uniq<duck::LogicalDistinct>(std::move(keys), duck::DistinctType::DISTINCT_ON);
+  firsts->order_by = duck::make_uniq<duck::BoundOrderModifier>();
+  for (const duck::BoundOrderByNode& key : longest->orders)
+    firsts->order_by->orders.push_back(key.Copy());
+  firsts->SetEstimatedCardinality(input->EstimateCardinality(context));
+  firsts->AddChild(std::move(input));
+  input = std::move(firsts);
+  return true;
+}
+
 void SieveWindow(duck::ClientContext& context, const LogicalOperator& filter,
                  duck::LogicalWindow& window) {
   const auto& first = window.expressions[0]->Cast<BoundWindowExpression>();
@@ -94,8 +141,9 @@ void SieveWindow(duck::ClientContext& context, const LogicalOperator& filter,
   if (!std::ranges::all_of(window.expressions, counts_alike)) return;
   const duck::BoundColumnRefExpression number(duck::LogicalType::BIGINT, {window.window_index, 0});
   for (const ExpressionPtr& condition : filter.expressions) {
-    if (const auto rows = UpperLimit(context, *condition, number))
-      return Sieve(context, window.children[0], first.partitions, first.orders[0], *rows);
+    const auto rows = UpperLimit(context, *condition, number);
+    if (rows == 1U && KeepFirstRows(context, window)) return;
+    if (rows) return Sieve(context, window.children[0], first.partitions, first.orders[0], *rows);
   }
 }
 

@@ -331,10 +331,7 @@ void Replace(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& pl
   for (auto& child : plan->children)
     Replace(context, child, BeforeAnswerBelow(*plan, before_answer),
             dynamic_cast<Substitute*>(plan.get()) != nullptr);
-  if (is_taken || !MaySuit(*plan) || plan->children[0]->EstimateCardinality(context) < kRowsMin ||
-      HasTakenStep(context, MemoryStep::kUseEnginesGroups)) {
-    return;
-  }
+  if (is_taken || !MaySuit(*plan) || !MayShareGroups(context, *plan->children[0])) return;
   Substitute::Put(
       context,
       duck::make_uniq<LogicalSharedGroups>(WayToDecline(context, MemoryStep::kUseEnginesGroups)),
@@ -343,9 +340,14 @@ void Replace(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& pl
 
 }  // namespace
 
+bool MayShareGroups(duck::ClientContext& context, LogicalOperator& input) {
+  return !duck::ClientConfig::GetConfig(context).force_external &&
+         input.EstimateCardinality(context) >= kRowsMin &&
+         !HasTakenStep(context, MemoryStep::kUseEnginesGroups);
+}
+
 void PlanSharedGroups(duck::ClientContext& context, duck::unique_ptr<LogicalOperator>& plan) {
-  if (!duck::ClientConfig::GetConfig(context).force_external)
-    Replace(context, plan, BeforeAnswer::kFirst, /*is_taken=*/false);
+  Replace(context, plan, BeforeAnswer::kFirst, /*is_taken=*/false);
 }
 
 }  // namespace lacuna::query

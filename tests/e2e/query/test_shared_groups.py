@@ -148,6 +148,32 @@ def test_generated_distinct_rows(host, seed):
     assert shared >= 8
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_generated_first_rows_of_windows(host, seed):
+    """Both plans must give the rows in the table's order. A list leaves the query to the window."""
+    draw, shared = random.Random(seed), 0
+    for _ in range(15):
+        keys = {
+            draw.choice(["contract", "symbol", "side"]),
+            draw.choice(["symbol", "flag", "tiny"]),
+        }
+        key = draw.choice(["ts", "scattered", "size", "huge", "wild", "day"])
+        order = f"{key} {draw.choice(['ASC', 'DESC'])} NULLS {draw.choice(['FIRST', 'LAST'])}"
+        number = f"row_number() OVER (PARTITION BY {', '.join(sorted(keys))} ORDER BY {order})"
+        rows = (
+            f"(SELECT *, [side] AS list FROM awkward WHERE {draw.choice(['true', 'id % 7 > 0'])})"
+        )
+        items = ", ".join(draw.sample(["id", "contract", "price", "wild", "flag"], 3))
+        sql = (
+            f"SELECT {items}@ FROM {rows} QUALIFY {number} = 1 {draw.choice(['', '', 'LIMIT 90'])}"
+        )
+        expected = ask(host, sql.replace("@", ", list"))
+        assert not is_shared(host, sql.replace("@", ", list")), sql
+        assert_identical(ask(host, sql.replace("@", "")), expected.drop_columns("list"), sql)
+        shared += is_shared(host, sql.replace("@", ""))
+    assert shared >= 8
+
+
 def test_the_two_zeros_are_one_group(host):
     sql = "SELECT narrow * 0::FLOAT, count(DISTINCT id) FROM awkward GROUP BY 1 ORDER BY 1"
     groups = rows_of(ask(host, sql))
