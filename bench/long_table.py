@@ -24,7 +24,7 @@ import lacuna
 from harness.cluster import Cluster
 from harness.host_client import HostConnection
 from harness.node import cpu_seconds
-from harness.program import LACUNA
+from harness.program import ROOT
 from harness.tier import metric
 
 HOUR_MICROS = 3600 * 10**6
@@ -122,7 +122,7 @@ def empty_host(cluster: Cluster, origin: str) -> None:
 @contextlib.contextmanager
 def far_address(cluster: Cluster, milliseconds: int) -> Iterator[str]:
     port = cluster.origin.address.rsplit(":", 1)[1]
-    line = [str(LACUNA.with_name("bench_delay")), port, str(milliseconds)]
+    line = [str(ROOT / "build/bin/bench_delay"), port, str(milliseconds)]
     with subprocess.Popen(line, stdout=subprocess.PIPE) as relay:
         assert relay.stdout
         try:
