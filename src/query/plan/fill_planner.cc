@@ -16,6 +16,7 @@
 #include "query/plan/collated_counts.h"
 #include "query/plan/distinct_items.h"
 #include "query/plan/exists_join.h"
+#include "query/plan/group_sharing.h"
 #include "query/plan/guarded_arguments.h"
 #include "query/plan/join_sides.h"
 #include "query/plan/large_tops.h"
@@ -39,7 +40,6 @@
 #include "query/scan/sift.h"
 #include "query/scan/table_scan.h"
 #include "query/series/nan_quantiles.h"
-#include "query/shared_groups/operator.h"
 #include "query/sums/exact_aggregates.h"
 #include "query/types/row_lists.h"
 

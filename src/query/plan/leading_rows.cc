@@ -11,8 +11,8 @@
 #include "query/order/leaders_sieve.h"
 #include "query/order/ordinals.h"
 #include "query/order/parts.h"
+#include "query/plan/group_sharing.h"
 #include "query/plan/scan_order.h"
-#include "query/shared_groups/operator.h"
 #include "query/types/expressions.h"
 
 namespace lacuna::query {

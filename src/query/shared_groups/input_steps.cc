@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "duckdb/planner/operator/logical_filter.hpp"
-#include "query/plan/substitute.h"
 #include "query/types/expressions.h"
 #include "query/types/slice_rows.h"
 
@@ -25,10 +24,10 @@ std::vector<InputStep> TakeInputSteps(duck::LogicalOperator*& input) {
       continue;
     }
     step.conditions = std::move(input->expressions);
-    const auto& types = input->children[0]->types;
-    for (const duck::idx_t column :
-         KeptColumns(input->Cast<duck::LogicalFilter>().projection_map, types.size()))
-      step.columns.push_back(Reference(types[column], column));
+    // An empty map stands for all columns.
+    const auto& map = input->Cast<duck::LogicalFilter>().projection_map;
+    for (size_t i = 0; i < input->types.size(); ++i)
+      step.columns.push_back(Reference(input->types[i], map.empty() ? i : map[i]));
   }
   std::ranges::reverse(steps);
   return steps;

@@ -9,15 +9,18 @@
 // engine's operator.
 #pragma once
 
-#include "duckdb/planner/logical_operator.hpp"
+#include <functional>
+
+#include "duckdb/execution/physical_plan_generator.hpp"
+#include "duckdb/planner/operator/logical_aggregate.hpp"
 #include "query/duck.h"
 
 namespace lacuna::query {
 
-// For an optimized plan whose aggregates are final. Takes over those that it knows.
-void PlanSharedGroups(duck::ClientContext& context, duck::unique_ptr<duck::LogicalOperator>& plan);
-
-// Whether `input` has enough rows for it, and no earlier plan of the query has run out of memory.
-bool MayShareGroups(duck::ClientContext& context, duck::LogicalOperator& input);
+// For an aggregate that GroupSpec::Takes, over `rows`. The columns of both have been resolved, and
+// it takes their expressions. `decline` throws, so that the query is planned again.
+duck::PhysicalOperator& MakeSharedGroups(duck::PhysicalPlanGenerator& planner,
+                                         duck::LogicalAggregate& op, duck::LogicalOperator& rows,
+                                         std::function<void()> decline);
 
 }  // namespace lacuna::query
