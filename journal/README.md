@@ -43,6 +43,10 @@ now.
 - [Telling that an object has changed](sync-stamps.md)
 - [What a sync can't know](sync-limits.md)
 - [A writer on a synced table](writers-and-syncs.md)
+- [The last ways to double a row](doubled-rows.md)
+- [Format 5 and `lacuna upgrade`](format-5.md)
+- [Keeping a second tier current](catching-up.md)
+- [Whole dictionaries for text with many values](sorted-dictionaries.md)
 
 ## Origins
 
@@ -70,6 +74,7 @@ now.
 - ["Lost" and "sound" each need proof](proof-of-loss.md)
 - [Where erased rows can stay](erased-rows.md)
 - [Why no program can stop an image of the disks from deleting objects](disk-images.md)
+- [Repair with many copies in flight](repair-pipeline.md)
 
 ## A host's mirror
 
@@ -84,6 +89,9 @@ now.
 - [The version floor](version-floor.md), and [what a host knows of versions, in parts](heads-in-parts.md)
 - [One name, one version](names.md)
 - [One moment for all of a query's tables](one-moment.md)
+- [Segments: many small files in one](segments.md)
+- [A host with millions of chunks: indexing and `status`](host-at-size.md)
+- [Eviction under a loop](loops.md)
 
 ## Fetching
 
@@ -104,6 +112,11 @@ now.
 - [Following a live table](following-live-tables.md)
 - [A thousand subscribers on separate machines](ten-thousand-hosts.md)
 - [A source that dies inside a batch](cut-streams.md)
+- [Streaming a live table to its hosts](streams.md)
+- [How a far site gets going](far-start.md)
+- [Idle priority for bulk work](idle-priority.md)
+- [Shared buffers, direct writes and TLS's copies](shared-buffers.md)
+- [Walking a long history from far away](long-walks.md)
 
 ## SQL and results
 
@@ -130,8 +143,14 @@ now.
 - [The rows that came and went](changes-since.md), and [subscriptions](subscriptions.md)
 - [Slow queries on a table that keeps changing](overtaking.md)
 - [Implicit casts](implicit-casts.md)
-- [Six things that a host does, and why they stay](limits-of-hosts.md)
+- [Five things that a host does, and why they stay](limits-of-hosts.md)
 - [Two results in Polars that are not ours to change](polars-limits.md)
+- [Aggregates run on dictionary codes](fused-aggregates.md)
+- [One table of groups for all threads](shared-groups.md)
+- [An update costs only what is new](standing-claims.md)
+- [A moving frame rounds in one way](frames-that-repeat.md)
+- [An ASOF join searches no further than its tolerance](asof-limit.md)
+- [The days of a computed span on the PostgreSQL port](days-of-spans.md)
 
 ## The code
 

@@ -43,7 +43,7 @@ def pytest_xdist_setupnodes(specs):
 
 # What `.ci/run` does not install, and what a sanitizer, the kernel or an absent ../shared rules out.
 SKIPS_THAT_CI_ALLOWS = re.compile(
-    r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|LACUNA_0_4_0|sanitizer|any one build|socket buffers"
+    r"\.\./shared|Spark|SeaweedFS|NEWER_ETCD|LACUNA_0_[45]_0|sanitizer|any one build|socket buffers"
     r"|this kernel|no FUSE"
 )
 

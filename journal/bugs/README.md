@@ -468,6 +468,8 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [An upsert during an upgrade made a version that some origins could not read](origins/upsert-during-an-upgrade.md)
 - [Once a wrong date had passed, a time named an old version again](origins/wrong-date-was-forgotten.md)
 - [The status trusted an origin whose upkeep hung](origins/status-trusted-hung-upkeep.md)
+- [After clocks jumped ahead and stayed there, a time named an older version](origins/jump-that-stood.md)
+- [A node deleted a stranger's entry whose name was a number](files/numbered-entries-were-deleted.md)
 
 ## Hosts
 
