@@ -43,9 +43,12 @@ rough. Files are in memory, except for `free`. The old figures are single runs o
 | `append`: during a replacement, and at rest, s | | 2.09 and 1.71 |
 
 A gigabyte costs 3 processor seconds at both ends together. Across 60 ms a connection carried 30 to 55 MB/s, which its 4 MB of send buffer
-and the emulated wire's queue explain, so 32 connections allow 1,000 to 1,700. We did not time repair onto a disk.
+and the emulated wire's queue explain, so 32 connections allow 1,000 to 1,700. With all origins on one ext4 disk, and the sources' files in its cache,
+one run of `near` gave 1,285 MB/s, and one of `tiny` 3,981 files a second.
 
 Freeing needed no rename. The file is opened before the lock and closed after it, so only its name goes under the lock.
+**With 10 GB the goal of 0.1 s was missed:** the longest commit took 0.18 and 0.15 s in two runs. When a script deleted as many files from outside the
+origin, it took 0.21 s, so what remains is the file system's (ext4, mounted with `discard`, on a busy disk). Resting between files might lower it, and was not tried.
 
 ## A lost origin at 48 origins, simulated
 
@@ -121,5 +124,7 @@ that rose to 230. The checker's faults depend on timing too, so a seed does not 
 |---|---|---|---|---|
 | 84105 | `--seconds 180 --hosts 8 --bucket` | 12,309 | 214 | Passed |
 | 84107 | `--seconds 180 --hosts 8 --bucket --think 0.08` | 9,727 | 213 | Passed |
+
+A new seed with sites, 91001 (`--seconds 100 --hosts 4 --domains 3,2,2 --think 0.1 --trust-status`), passed too, with 102 faults.
 
 Stubs are now copied 64 in two calls, and the checks before a drop run 16 at a time, beside the fetching. 84107 had failed for another cause, which was fixed earlier.
