@@ -8,7 +8,9 @@ namespace lacuna::host {
 namespace {
 
 constexpr size_t kMeaningsMax = 10'000;
-constexpr size_t kUpdatesMax = 32;  // Of one table.
+// Of one table. A subscription with a long interval notes its version again in each call, which
+// lasts for a minute at most. This is more than the table's other subscriptions get in that time.
+constexpr size_t kUpdatesMax = 2048;
 
 }  // namespace
 
@@ -70,7 +72,11 @@ std::optional<format::Token> Heard::NewestKnown(const std::string& table) const 
 void Heard::NoteUpdate(const format::Token& head, Deadline asked) {
   const MutexLock lock(mutex_);
   auto& updates = tables_[head.table].updates;
-  if (std::ranges::count(updates, head.root, &std::pair<Digest, Deadline>::first) > 0) return;
+  const auto known = std::ranges::find(updates, head.root, &std::pair<Digest, Deadline>::first);
+  if (known != updates.end()) {
+    asked = known->second;
+    updates.erase(known);
+  }
   if (updates.size() == kUpdatesMax) updates.pop_front();
   updates.emplace_back(head.root, asked);
 }

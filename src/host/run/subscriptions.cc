@@ -161,11 +161,13 @@ Result<Update> FindUpdate(const Parts& parts, const Subscription& subscription,
 }
 
 // A subscription that comes from another host, or has been slow, is due at once.
-Deadline NextUpdateDue(const Heard& heard, const Subscription& subscription) {
+Deadline NextUpdateDue(Heard& heard, const Subscription& subscription) {
   Deadline due = Deadline::min();
   for (const format::Token& token : subscription.after) {
-    if (const auto asked = heard.UpdateAskedAt(token))
-      due = std::max(due, *asked + subscription.interval);
+    const std::optional<Deadline> asked = heard.UpdateAskedAt(token);
+    if (!asked) continue;
+    heard.NoteUpdate(token, *asked);  // Or faster subscriptions' updates would push it out.
+    due = std::max(due, *asked + subscription.interval);
   }
   return due;
 }

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import lacuna
+from support.feeding import open_writer
 from support.hosts import SUM, numbers, publish, relay_for
 
 
@@ -18,6 +19,25 @@ def test_an_update_waits_for_the_interval_and_then_covers_all_that_came(make_clu
     assert list(updates) == []
     cluster.host.controls.advance(3600)
     assert next(updates).token == tokens[-1]
+
+
+def test_a_faster_subscription_does_not_shorten_the_interval(make_cluster):
+    cluster = make_cluster(clock=True)
+    host = lacuna.connect(cluster.host.config)
+    with open_writer(cluster, "t") as writer:
+
+        def write(value):
+            writer.write({"x": [value]})
+            return writer.flush()
+
+        write(0)
+        slow = host.subscribe("SELECT sum(x) FROM t", timeout=0, interval=3600)
+        fast = host.subscribe("SELECT sum(x) FROM t", interval=0)
+        next(slow).to_arrow()
+        for value in range(1, 50):
+            write(value)
+            next(fast).to_arrow()
+    assert list(slow) == []
 
 
 def test_by_default_updates_are_a_quarter_of_a_second_apart(make_cluster):
