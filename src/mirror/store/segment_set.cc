@@ -1,5 +1,8 @@
 #include "mirror/store/segment_set.h"
 
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -8,6 +11,13 @@ namespace {
 
 // At 100 files of 5 KB a second, a segment then lasts for over a minute.
 constexpr uint64_t kSegmentBytesMax = uint64_t{64} << 20U;
+
+// Under `ulimit -f`, a file that is within the limit must not fail for its place in a segment.
+uint64_t SegmentBytesMax() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_FSIZE, &limit) != 0) return kSegmentBytesMax;
+  return std::min<uint64_t>(limit.rlim_cur, kSegmentBytesMax);
+}
 
 }  // namespace
 
@@ -26,7 +36,7 @@ std::unique_ptr<FileBytes> SegmentSet::Place(const FileName& name, int64_t key,
     Table& table = tables_[name.table];
     if (++table.small_files > own_small_files_max_) {
       const uint64_t length = WholeBlocks(file_size);
-      if (!table.newest || table.newest_bytes + length > kSegmentBytesMax) {
+      if (!table.newest || table.newest_bytes + length > SegmentBytesMax()) {
         table.newest = GetLocked(UnusedNameLocked(name, key));
         table.newest_bytes = 0;
       }

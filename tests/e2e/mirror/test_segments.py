@@ -1,11 +1,15 @@
 """A table of many small files, which a host keeps in segments."""
 
+import resource
+
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from harness.host_client import HostConnection
 from harness.program import wait_until
 from support.hosts import sparse_files
+from support.publishing import write
 
 FILES = 300
 OWN_FILES = 64
@@ -43,6 +47,18 @@ def test_small_files_share_a_segment_and_outlast_a_kill(make_cluster, tmp_path):
     host.run("verify")
     picture = HostConnection(host.socket).call("/v1/picture", {"table": "t"})
     assert [column["row_groups_held"] for column in picture["columns"]] == [FILES] * 3
+
+
+def test_segments_keep_within_the_limit_on_a_files_size(make_cluster, tmp_path):
+    cluster = make_cluster(reuse=False, follow=False)
+    noise = np.random.default_rng(1).integers(1 << 62, size=(OWN_FILES + 16, 100_000))
+    for index, values in enumerate(noise):
+        write(tmp_path / "source" / f"{index}.parquet", x=values)
+    cluster.publish("t", tmp_path / "source")
+    cluster.host.stop()
+    cluster.host.start(preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (8 << 20,) * 2))
+    assert cluster.host.rows("SELECT sum(x % 10)::BIGINT FROM t") == [[(noise % 10).sum()]]
+    assert len(segments(cluster.host)) == 2
 
 
 def test_a_worker_reads_a_segment_itself(make_cluster, tmp_path):
