@@ -2,10 +2,13 @@
 
 import datetime
 
+import pytest
+
 from harness.program import wait_until
 from support.buckets import bucket as bucket
-from support.buckets import copies, swap_keeper, wait_until_cold
+from support.buckets import copies, swap_keeper, total, wait_until_cold
 from support.buckets import s3_server as s3_server
+from support.publishing import write
 
 
 def take_over(cluster):
@@ -92,3 +95,24 @@ def test_erase_cannot_vouch_for_a_bucket_that_is_down(bucket, make_tier):
     bucket.gate.down = True
     done = mark_and_erase(cluster)
     assert done.returncode == 3 and "bucket fails" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite does not wipe deleted rows")
+def test_the_cache_keeps_no_least_or_greatest_value_of_an_erased_file(bucket, make_tier, tmp_path):
+    cluster, _ = make_tier(1, **bucket.settings())
+    names = [f"{'must go' if x % 2 else 'stays'} {x}" for x in range(20)]
+    files = [write(tmp_path / f"{x}.parquet", x=[x], name=[name]) for x, name in enumerate(names)]
+    cluster.publish("t", *files)
+    wait_until_cold(cluster)
+    cluster.origin.restart(data_budget="100M")
+    cluster.host.rows("SELECT x, name FROM t")
+    wait_until(lambda: total(cluster, "cached_bytes") > 0, "the cache to have the chunks")
+    cluster.origin.restart()  # So that all of them are on record.
+    cached = total(cluster, "cached_bytes")
+    cluster.publish("t", "--delete-where=x % 2 = 1")
+    cluster.run("expire", "t", "--keep-last=1", "--older-than=0")
+    wait_until(lambda: len(copies(cluster, "stub")) == 10, "the erased files to go")
+    wait_until(lambda: total(cluster, "cached_bytes") < cached * 0.6, "their chunks to go")
+    cluster.origin.stop()
+    kept = [path for path in cluster.origin.data.rglob("*") if path.is_file()]
+    assert [path.name for path in kept if b"must go" in path.read_bytes()] == []
