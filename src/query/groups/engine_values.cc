@@ -104,7 +104,9 @@ void RowValues::PrepareEngine(Node& node) {
     duck::ExpressionIterator::EnumerateChildren(*node.top, [&](ExpressionPtr& child) {
       if (child->IsFoldable()) return;
       types.push_back(child->return_type);
+      std::string name = child->GetName();  // which alias() gives
       child = Reference(types.back(), types.size() - 1);
+      child->SetAlias(std::move(name));
     });
   }
   node.runner.emplace(context_, node.top ? *node.top : expression, types);
