@@ -1,5 +1,8 @@
 # How a far site gets going
 
+**We built a wide opening, and took it out again.** It was quicker in the simulator and with two hosts, and [twice as slow with six](#six-hosts).
+A far site reads as it did in 0.5.0. The code is in `7bd9baed5`, `e49a0d91d` and `e1688b25a`.
+
 ## Problem
 
 A site 80 ms away, behind 10 Gbit/s, took 3.1 to 3.9 floors for 668 MB of stored ticks. A floor is the 0.92 s that the link needs for the
@@ -45,7 +48,7 @@ Simulated p99 waits, as means of two or three seeds, in floors of the *stored* b
 | Open on 64 lanes of 4.4 MB, and then go by the rate | 4.16 | 3.69 | 1.22 | 1.22 |
 | And renew only lanes whose connections are warm | 3.62 | 3.29 | 1.23 | 1.24 |
 | And keep 16 connections open ahead | 3.45 | 3.29 | 1.23 | 1.24 |
-| **And keep the lanes on a narrow uplink, with shorter batches** | 3.45 | 3.27 | 1.28 | 1.28 |
+| And keep the lanes on a narrow uplink, with shorter batches (`e1688b25a`) | 3.45 | 3.27 | 1.28 | 1.28 |
 | The row before with 96 lanes | 3.42 | 3.14 | 1.24 | 1.24 |
 | The row before with first batches of 10.6 MB | 3.52 | 3.16 | 1.22 | 1.22 |
 | Move a slow lane's pieces to a warm connection (`7bd9baed5`), without connections ahead | 3.62 | 3.29 | 1.28 | 1.32 |
@@ -61,26 +64,65 @@ We kept to 64 lanes, since an origin has 16 turns for each core, and a far lane 
   raises a rate only slowly once it has left its start-up. Keeping all lanes, with batches of five round trips at the end, gave 5.1 and 5.3 s. The simulator
   prefers narrowing by 4%, but it has no BBR, so we went by the real runs.
 
-## Results
+## With up to four hosts
 
 Real runs, without SQL, in seconds:
 
-| Uplink, hosts and bytes | Before | Now |
+| Uplink, hosts and bytes | Before | Wide |
 |---|---|---|
-| 10 Gbit/s, 2 hosts of three cores, 668 MB. *Now* is without the connections ahead and the pool's change. | 3.3, 3.8 | 2.6, 2.8 |
+| 10 Gbit/s, 2 hosts of three cores, 668 MB. *Wide* is without the connections ahead and the pool's change. | 3.3, 3.8 | 2.6, 2.8 |
 | The same with 4 hosts of two cores: the last byte from an origin | | 1.9, 2.0, 2.5 |
 | 1 Gbit/s, 4 hosts, 468 MB | 5.2, 5.3 | 5.1, 5.3 |
 | 1 Gbit/s, 1 host | 5.2, 5.5 | 5.3, 5.3 |
 | 100 Mbit/s, 2 hosts, 200 MB | 20.4 | 19.4 |
 
 With SQL, two hosts of four cores at 10 Gbit/s took 2.33 to 2.51 s, against 3.41 to 3.45. That is 2.5 to 2.7 floors against 3.7, at a load of 150, and the later
-program also has quicker sums. **So the goal is not shown.** `python -m bench.herd.fair --cases far` times it on a quiet machine. Those hosts' peak memory
+program also has quicker sums. Those hosts' peak memory
 rose from 144 to 175 MB, which is what hosts beside the origins take at the same rate.
 
-**It costs a lone host** 28 MB of memory while it reads on 44 lanes, and at 1 Gbit/s 0.7 more processor seconds, since slow flows bring
-small packets. A list of large chunks opens on fewer lanes, so that their buffers stay under 48 MB.
+**It cost a lone host** 28 MB of memory while it read on 44 lanes, and at 1 Gbit/s 0.7 more processor seconds, since slow flows bring
+small packets. A list of large chunks opened on fewer lanes, so that their buffers stayed under 48 MB.
+
+## Six hosts
+
+On a quiet machine, `python -m bench.herd.fair --queries totals --cases far` took **6.8 and 7.3 floors** at `23ef8b838`, against 3.0 and 3.7 with 0.5.0.
+
+We counted what happens in that case, with `--seed 1`. The machine had a load of 55 to 210, so only the counts mean much: every program
+took 7 to 12 floors, the earlier one too. The sockets' figures are medians of `ss -ti` at one of the three origins, in each program's last run.
+
+| | Before (`f079897b`), 2 runs | Wide (`23ef8b838`), 3 runs | Wide, without [the pacing](uplink-pacing.md), 2 runs |
+|---|---|---|---|
+| Crossed the uplink, MB, of 668 needed | 1,352, 670 | 677, 674, 907 | 681, 737 |
+| Drops in the uplink's queue and the wire | 0 | 0 | 0 |
+| Segments that origins sent again | 45, 0 | 0, 0, 2 | 0, 0 |
+| Packets through the wire towards the hosts, thousands | 39, 22 | 163, 113, 280 | 57, 189 |
+| Their mean size, KB | 34, 31 | 4.2, 6.0, 3.2 | 12, 3.9 |
+| The wire's processor seconds | 2.0, 1.1 | 4.6, 3.2, 7.2 | 2.0, 5.1 |
+| Busy connections at that origin, at 0.8 s | 9 | 44 | 25 |
+| Round trip at 1.3 s, ms | 85 | 200 | 212 |
+| A connection's receive window at 1.9 s, KB | 7,958 | 43 | 1,268 |
+| BBR's estimate of a connection's rate at 2.4 s, Mbit/s | 282 | 14 | 17 |
+
+So nothing is lost, and the slow runs are slow even when only one copy crosses. We did not count hedges, but those runs leave no bytes for them. We read the counts so:
+
+1. **Many slow connections make many small packets.** BBR hands the kernel about a millisecond of a flow at a time. So the packets in a second grow with the number
+   of connections, whatever their rate.
+2. **The wire pays for each packet,** about 10 µs in its busiest thread. It fell behind at a sixth of the uplink's rate, and its queue added 120 ms.
+   A router would not fall behind there, but a tunnel that runs on a processor may. We left the wire as it is.
+3. **That queue ends the slow starts.** BBR sees its rate stop growing, and settles at about 15 Mbit/s. Its packets then stay small, so the queue comes back.
+4. **The pacing makes it worse.** It takes the queue for a full uplink, and narrows windows to about 50 KB. It is not the whole cause, since one of two runs without it was as slow.
+5. **The site can open twice as wide as we meant.** In the run with 44 busy connections, one host had 21 at that origin, and the others 4 or 5. So the site had about 130, and not 64.
+   That host evidently opened as if it were alone, and the others then added their shares.
+
+We could not repeat these counts on the quiet machine, where the wire is quicker. So we don't know how much of its 7 floors each of these explains.
+
+**Our wrong guess** was that a site's lanes cost the same however they are divided, so that two real hosts and the simulator could stand for six. The simulator has no BBR, no receive
+windows and no cost for a packet. We had seen small packets cost a lone host 0.7 processor seconds, and BBR stay slow after a narrowing, and took both for details.
 
 ## What is left
+
+The goal of 2.2 floors is missed. Another try should hold the whole site to one number of lanes even when a host starts early, try 32 to 48 of them, and keep the pacing
+from narrowing a connection that is in its slow start. Keeping warm connections in the pool may gain by itself, but we never timed it alone, so it went out with the rest. Time each with six hosts on a quiet machine.
 
 The 0.52 s before the first request for chunks is a quarter of the wait. Spreading the footers over the idle connections would save about one round
 trip when those are cold, and lose one when a single connection is warm already, so we did not. Slow start takes another 0.6 s, and only padding

@@ -578,18 +578,10 @@ void Tier::ConnectAhead(const Limit& limit) {
   if (!roster.ok()) return;
   Origins& origins = state_->origins;
   std::vector<Task<>> dials;
-  const auto dial = [&](const Address& origin) {
-    dials.push_back(origins.ConnectAhead(origin, {.deadline = limit.deadline, .stop = limit.stop}));
-  };
-  std::vector<Address> well;
   for (const Address& origin : (*roster)->addresses) {
-    if (!origins.IsConnected(origin)) dial(origin);
-    if (origins.IsWell(origin)) well.push_back(origin);
+    if (origins.IsConnected(origin)) continue;
+    dials.push_back(origins.ConnectAhead(origin, {.deadline = limit.deadline, .stop = limit.stop}));
   }
-  // A large download begins on many connections at once.
-  const size_t open = origins.CountConnections();
-  while (!well.empty() && open + dials.size() < kFarConnections)
-    dial(well[dials.size() % well.size()]);
   if (!dials.empty()) static_cast<void>(RunHere(All(std::move(dials))));
 }
 

@@ -72,41 +72,11 @@ bool Turns::IsUnhelped() const {
 
 size_t Turns::Width(const Company& company) const {
   const size_t width = place_.far() ? lanes_.width() : lanes_.near_width();
-  const size_t share = std::max(tuning_.width_min, (width + company.alike) / (1 + company.alike));
-  if (!place_.far()) return share;
-  const size_t open = lanes_.size() + lanes_.warm();
-  if (lanes_.opening()) {
-    // Connections that begin together are past their slow starts together.
-    const bool is_late = world_.now() - started_at_ > tuning_.meeting_round_trips * place_.distance;
-    return is_late && (open > 0 || company.proven) ? open : std::max(share, open);
-  }
-  const size_t wanted = std::max({share, lanes_.measured_width(), lanes_.kept_width()});
-  // A new connection that would hardly be past its slow start at the end would put the end off.
-  const double rate = lanes_.bytes_per_second() + exchange_.bytes_per_second();
-  const bool ends_soon = static_cast<double>(wants_.missing() * wants_.mean_cost()) <
-                         rate * 2 * tuning_.opening_round_trips * Seconds(place_.distance);
-  return ends_soon ? std::min(wanted, open) : wanted;
-}
-
-size_t Turns::SiteBatches(bool reading) const {
-  const size_t usual = reading ? tuning_.site_batches_max : tuning_.site_batches_to_join;
-  if (lanes_.opening()) return std::max(usual, lanes_.width());
-  const bool is_wide = std::max(lanes_.measured_width(), lanes_.kept_width()) > tuning_.width_min;
-  return is_wide ? std::max(usual, tuning_.width_max) : usual;
+  return std::max(tuning_.width_min, (width + company.alike) / (1 + company.alike));
 }
 
 uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
-  if (lanes_.opening()) return tuning_.opening_batch_bytes;
   const auto mean_bytes = static_cast<double>(wants_.mean_cost());
-  if (const auto kept = static_cast<double>(lanes_.kept_width()); kept > 0) {
-    const double even = tuning_.share_of_open * static_cast<double>(open_pieces) * mean_bytes /
-                        (kept * static_cast<double>(1 + company.alike));
-    // On a narrow uplink each of these lanes is slow, and their last batches must end together.
-    const double least =
-        lanes_.bytes_per_second() / kept * tuning_.batch_round_trips_min * Seconds(place_.distance);
-    return static_cast<uint64_t>(
-        std::clamp(even, std::min(least, tuning_.share_bytes_min), tuning_.share_bytes_max));
-  }
   // What one round leaves over may need a new connection, with a slow start of its own.
   auto lanes = static_cast<double>(lanes_.width());
   const bool one_round = static_cast<double>(wants_.total_cost()) <=
@@ -115,8 +85,8 @@ uint64_t Turns::ShareBytes(size_t open_pieces, const Company& company) const {
   double bytes = std::ceil(wants_.missing() / lanes) * mean_bytes;
   if (!one_round) bytes = std::min(bytes, tuning_.share_bytes_max);
   if (company.alike > 0) {
-    lanes = static_cast<double>(std::min(
-        tuning_.site_batches_max, std::max<size_t>(1, Width(company)) * (1 + company.alike)));
+    lanes = static_cast<double>(
+        std::min(tuning_.site_batches_max, Width(company) * (1 + company.alike)));
     bytes = std::min(tuning_.share_of_open * static_cast<double>(open_pieces) * mean_bytes / lanes,
                      tuning_.share_bytes_max);
   }
@@ -172,7 +142,7 @@ site::Search::Appetite Turns::Appetite(size_t lanes) const {
       lanes_.size() > 0 || (lanes_.last().bytes > 0 && now - lanes_.last().ended_at < TrialTime());
   const size_t batch = std::max<uint64_t>(1, share_bytes_ / wants_.mean_cost());
   return {.pieces = batch * lanes,
-          .among = batch * SiteBatches(reading),
+          .among = batch * (reading ? tuning_.site_batches_max : tuning_.site_batches_to_join),
           // A connection that is past its slow start is worth several round trips.
           .prefer = [this](PieceSet free) { return lanes_.FromOneOrigin(std::move(free)); }};
 }

@@ -52,8 +52,6 @@ class Turns {
   std::optional<Batch> NextShare(const Company& company);
   // This host's part of the lanes that would fill a link.
   size_t Width(const Company& company) const;
-  // How many the whole site may have under way.
-  size_t SiteBatches(bool reading) const;
   uint64_t ShareBytes(size_t open_pieces, const Company& company) const;
   // What it has claimed, and has yet to ask anyone for.
   PieceSet UnreadClaims();

@@ -8,7 +8,6 @@
 
 #include "base/mutex.h"
 #include "net/http/codec.h"
-#include "net/preview.h"
 #include "net/transport/liveness.h"
 #include "net/transport/round_trip.h"
 #include "net/transport/stream.h"
@@ -128,7 +127,7 @@ class HttpClient::Impl {
   Task<Status> ConnectAhead(const Address& address, const CallOptions& options) {
     const Credentials own = OwnCredentials();
     LACUNA_CO_ASSIGN(std::unique_ptr<Stream> stream, co_await Connect(address, options));
-    KeepIdle(address, std::move(stream), own, /*is_unused=*/true);
+    KeepIdle(address, std::move(stream), own);
     co_return Status();
   }
 
@@ -136,11 +135,6 @@ class HttpClient::Impl {
     const MutexLock lock(mutex_);
     return std::ranges::any_of(
         idle_, [&](const Idle& idle) { return idle.address == address && !IsSpent(idle); });
-  }
-
-  size_t CountIdle() const {
-    const MutexLock lock(mutex_);
-    return std::ranges::count_if(idle_, std::not_fn(IsSpent));
   }
 
   void CloseIdleSince(Deadline moment) {
@@ -156,10 +150,6 @@ class HttpClient::Impl {
  private:
   // A laptop may have moved since.
   static constexpr Duration kRoundTripLife = std::chrono::minutes(2);
-  // A download from afar has dozens of connections, and many of its requests may end together. A
-  // new connection takes a dozen round trips to reach its speed, so they are kept for the next.
-  static constexpr size_t kPausedConnectionsMax = 64;
-  static constexpr int kPauseRoundTripsMax = 12;
   static constexpr Duration kLookInterval = std::chrono::milliseconds(500);
 
   // A server goes by the grants of the certificate that opened the connection, so one that was
@@ -243,8 +233,7 @@ class HttpClient::Impl {
     }
   }
 
-  void KeepIdle(const Address& address, std::unique_ptr<Stream> stream, Credentials opened_with,
-                bool is_unused = false) {
+  void KeepIdle(const Address& address, std::unique_ptr<Stream> stream, Credentials opened_with) {
     stream->Detach();
     const Duration round_trip = net::LeastRoundTrip(stream->socket());
     const MutexLock lock(mutex_);
@@ -252,21 +241,15 @@ class HttpClient::Impl {
       round_trip_ = round_trip;
       round_trip_expires_ = After(kRoundTripLife);
     }
-    // One that has carried nothing has its slow start before it, so it is taken last.
-    idle_.insert(is_unused ? idle_.end() : idle_.begin(),
-                 {address, std::move(stream), std::move(opened_with),
-                  Sooner(Deadline::max(), options_.idle_timeout)});
-    const Deadline now = Clock::now();
-    std::erase_if(idle_, [&](const Idle& idle) { return now >= idle.expires; });
+    idle_.push_front({address, std::move(stream), std::move(opened_with),
+                      Sooner(Deadline::max(), options_.idle_timeout)});
+    while (!idle_.empty() && Clock::now() >= idle_.back().expires) idle_.pop_back();
     if (idle_.size() <= options_.idle_connections_max) return;
-    const bool is_far = round_trip_ >= kFarRoundTrip;
-    const size_t kept = std::max(options_.idle_connections_max, is_far ? kFarConnections : 0);
-    const Deadline paused_since = now - (kPauseRoundTripsMax * round_trip_);
     std::set<Address> servers;
     size_t counted = 0;
     std::erase_if(idle_, [&](const Idle& idle) {
       if (options_.keeps_one_to_each && servers.insert(idle.address).second) return false;
-      return ++counted > kept + (is_far && idle.since > paused_since ? kPausedConnectionsMax : 0);
+      return ++counted > options_.idle_connections_max;
     });
   }
 
@@ -319,8 +302,6 @@ Task<Status> HttpClient::AsyncCall(Address address, Request request, ResponseSin
 Task<Status> HttpClient::ConnectAhead(Address address, CallOptions options) {
   co_return co_await impl_->ConnectAhead(address, options);
 }
-
-size_t HttpClient::CountIdleConnections() const { return impl_->CountIdle(); }
 
 bool HttpClient::HasIdleConnection(const Address& address) const { return impl_->HasIdle(address); }
 

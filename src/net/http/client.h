@@ -13,9 +13,6 @@
 
 namespace lacuna::net {
 
-// A client that is far from its servers keeps at least this many idle connections.
-inline constexpr size_t kFarConnections = 16;
-
 struct ClientOptions {
   std::shared_ptr<TlsContext> tls;
   Role server_role = Role::kOrigin;  // Any other server is kDenied. etcd is Role::kCatalog.
@@ -57,7 +54,6 @@ class HttpClient {
   Task<Status> ConnectAhead(Address address, CallOptions options = {});
   // Whether a call to `address` could skip the handshake.
   bool HasIdleConnection(const Address& address) const;
-  size_t CountIdleConnections() const;
   // Closes the pooled connections, to any server, that have not worked since `moment`.
   void CloseIdleSince(Deadline moment);
   // The shortest to any server, in the minutes up to the last call. Zero before the first.

@@ -24,9 +24,7 @@ Lanes::Lanes(Carrier& carrier, Wants& wants, std::minstd_rand& random, Owner own
       random_(random),
       owner_(std::move(owner)),
       due_(wants.size()),
-      created_at_(carrier.now()),
-      ticked_at_(created_at_),
-      period_began_(created_at_),
+      ticked_at_(carrier.now()),
       last_{.ended_at = carrier.now()} {}
 
 // Asking.
@@ -60,7 +58,6 @@ void Lanes::Locate(std::optional<Error> failure) {
                     locating_.reset();
                     if (!found.ok()) return GiveUp(found.error());
                     ++layouts_;
-                    warm_.assign(found->origins, 0);
                     copies_.emplace(carrier_, *std::move(found));
                     Dispatch();
                     owner_.on_change();
@@ -85,7 +82,7 @@ std::vector<Copies::Standing> Lanes::Standings() const {
     const int patiences = lane.manner.spare ? tuning_.spare_redial_patiences : 2;
     standing.silent = lane.silent;
     standing.redial = lane.silent && !lane.redial && lane.silence >= patiences * Patience();
-    if (std::cmp_greater_equal(count, std::max({tuning_.origin_lanes_max, width(), kept_width()})))
+    if (std::cmp_greater_equal(count, std::max(tuning_.origin_lanes_max, width())))
       standing.free = false;
   }
   return standings;
@@ -98,7 +95,7 @@ std::vector<size_t> Lanes::Preference() {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::shuffle(order, random_);
   const auto load = [&](size_t at) { return std::ranges::count(lanes_, at, &Lane::origin); };
-  std::ranges::stable_sort(order, {}, load);
+  if (!IsFar()) std::ranges::stable_sort(order, {}, load);
   const std::vector<bool>& far = copies_->layout().far;
   if (!far.empty()) std::ranges::stable_partition(order, [&](size_t at) { return !far[at]; });
   if (!copies_->layout().tiny && !IsFar()) return order;
@@ -112,10 +109,8 @@ std::vector<size_t> Lanes::Preference() {
   }
   // A lane that has just been started has yet to take its connection.
   for (const Lane& lane : lanes_) {
-    if (now - lane.started_at < kTick / 10) warmth[lane.origin] = Deadline::min();
-  }
-  for (const size_t at : order) {
-    if (IsFar() && warm_[at] > 0 && (far.empty() || !far[at])) warmth[at] = Deadline::max();
+    if (now - lane.started_at >= kTick / 10) continue;
+    warmth[lane.origin] = std::min(warmth[lane.origin], long_ago - kTick);
   }
   std::ranges::stable_sort(order, std::greater(), [&](size_t at) { return warmth[at]; });
   return order;
@@ -181,7 +176,6 @@ void Lanes::Start(size_t origin, PieceSet pieces, Lane::Purpose purpose) {
                                    .manner = manner_,
                                    .doublings = std::min(silences, tuning_.doublings_max),
                                    .started_at = carrier_.now()});
-  if (warm_[origin] > 0) --warm_[origin];
   for (const uint32_t piece : pieces) {
     wants_.Expect(piece);
     lane->asked_bytes += wants_.cost(piece);
@@ -251,7 +245,6 @@ void Lanes::OnChecked(int layout, size_t origin, uint32_t piece, const Status& s
 void Lanes::OnEnd(LaneAt lane, Outcome outcome) {
   if (outcome.kind == Outcome::Kind::kFinal) return GiveUp(std::move(outcome.error));
   const bool complete = lane->owed.empty() && dispatch_at_ != Deadline();
-  if (outcome.kind == Outcome::Kind::kDone) ++warm_[lane->origin];
   copies_->NoteOutcome(lane->origin, std::move(outcome));
   Finish(lane);
   if (!complete) Dispatch();
@@ -272,11 +265,6 @@ void Lanes::Tick(const Company& company) {
   const Deadline now = carrier_.now();
   const Duration gap = now - std::exchange(ticked_at_, now);
   const Duration step = std::min(gap, tuning_.tick_max);
-  if (now - period_began_ >= std::max(2 * carrier_.RoundTrip(), tuning_.rate_period)) {
-    const uint64_t bytes =
-        received_bytes_ - std::exchange(received_before_period_, received_bytes_);
-    period_rate_ = static_cast<double>(bytes) / Seconds(now - std::exchange(period_began_, now));
-  }
   for (Lane& lane : lanes_) {
     lane.period_began = std::min(now, lane.period_began + (gap - step));
     Measure(lane, step);
@@ -447,52 +435,14 @@ double Lanes::batch_seconds() const {
   return std::max(tuning_.batch_seconds, tuning_.batch_round_trips * Seconds(carrier_.RoundTrip()));
 }
 
-double Lanes::bytes_per_second() const {
+size_t Lanes::width() const {
   double rate = 0;
   for (const Lane& lane : lanes_) rate += MeanRate(lane);
-  return std::max(rate, period_rate_);
-}
-
-// Each lane holds a buffer for the piece that it is receiving.
-size_t Lanes::LanesInMemory() const {
-  return tuning_.checking_bytes_max / std::max<uint64_t>(1, wants_.mean_cost());
-}
-
-size_t Lanes::WidthFor(double bytes_per_second) const {
-  const double in_flight = bytes_per_second * Seconds(carrier_.RoundTrip());
+  const double in_flight =
+      std::max(rate, tuning_.link_bytes_per_second_min) * Seconds(carrier_.RoundTrip());
   const double width = tuning_.width_factor * in_flight / tuning_.connection_window_bytes;
-  const size_t most = std::clamp(LanesInMemory(), tuning_.width_max / 2, tuning_.width_max);
-  return std::clamp(static_cast<size_t>(width), tuning_.width_min, most);
+  return std::clamp(static_cast<size_t>(width), tuning_.width_min, tuning_.width_max);
 }
-
-// Where round trips are short, a few lanes fill even a fast link.
-size_t Lanes::OpeningWidth() const {
-  return std::min<size_t>({wants_.total_cost() / tuning_.bytes_per_opening_lane, LanesInMemory(),
-                           WidthFor(tuning_.link_bytes_per_second_max)});
-}
-
-bool Lanes::OpensWide() const {
-  return OpeningWidth() > WidthFor(tuning_.link_bytes_per_second_min);
-}
-
-size_t Lanes::kept_width() const {
-  if (!OpensWide() || opening()) return 0;
-  const double in_flight = bytes_per_second() * Seconds(carrier_.RoundTrip());
-  return std::min(lanes_.size() + warm(),
-                  static_cast<size_t>(in_flight) / tuning_.far_bytes_per_origin);
-}
-
-bool Lanes::opening() const {
-  return carrier_.now() - created_at_ < tuning_.opening_round_trips * carrier_.RoundTrip() &&
-         OpensWide();
-}
-
-size_t Lanes::width() const {
-  const size_t usual = WidthFor(std::max(bytes_per_second(), tuning_.link_bytes_per_second_min));
-  return opening() ? std::max(usual, OpeningWidth()) : usual;
-}
-
-size_t Lanes::warm() const { return std::reduce(warm_.begin(), warm_.end()); }
 
 size_t Lanes::near_width() const {
   const Duration lasted = std::max(carrier_.now() - first_heard_at_, kTick);

@@ -73,19 +73,8 @@ class Lanes {
   const Sample& last() const { return last_; }
   // How long a lane should take among neighbours.
   double batch_seconds() const;
-  // How many lanes it takes to fill this node's link, or its site's uplink, from afar.
+  // How many lanes it takes to fill this node's link from afar.
   size_t width() const;
-  // How many it takes from afar to keep up the rate at which origins have lately sent to this node.
-  size_t measured_width() const { return WidthFor(bytes_per_second()); }
-  // Whether width() is for a link that may be fast, since no connection can have shown that yet.
-  bool opening() const;
-  // How many lanes a download that opened wide keeps afterwards, and otherwise zero. Connections
-  // that have shared a narrow link speed up only slowly, so fewer of them would leave it idle.
-  size_t kept_width() const;
-  // The connections that its lanes have used and left idle. They are past their slow starts.
-  size_t warm() const;
-  // From all origins, over the last few round trips.
-  double bytes_per_second() const;
   // How many it takes near the origins, at the rate that they have sent so far.
   size_t near_width() const;
 
@@ -143,10 +132,6 @@ class Lanes {
   Duration Patience() const;
   double PeriodSeconds() const { return std::max(batch_seconds(), Seconds(Patience())); }
   double Age(const Lane& lane) const { return Seconds(carrier_.now() - lane.started_at); }
-  size_t WidthFor(double bytes_per_second) const;
-  size_t LanesInMemory() const;
-  size_t OpeningWidth() const;
-  bool OpensWide() const;
   double MeanRate(const Lane& lane) const;
   static double BytesLeft(const Lane& lane);
   bool IsLong(const Lane& lane) const;
@@ -167,12 +152,7 @@ class Lanes {
   Manner manner_;          // Of the last Take().
   bool blocked_ = false;
   Deadline dispatch_at_ = Deadline::max();
-  const Deadline created_at_;
   Deadline ticked_at_;
-  std::vector<size_t> warm_;  // By origin.
-  Deadline period_began_;
-  uint64_t received_before_period_ = 0;
-  double period_rate_ = 0;  // Of all lanes, in the last whole period.
   Duration learnt_patience_{};
   uint64_t checking_bytes_ = 0;
   uint64_t received_bytes_ = 0;

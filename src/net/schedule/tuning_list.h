@@ -138,17 +138,9 @@ LACUNA_KNOB(double, small_far_crowd_round_trips, 2)
 // enough lanes to fill its link, and more for the gaps between them and for their slow starts.
 LACUNA_KNOB(double, connection_window_bytes, 2.2e6)
 LACUNA_KNOB(double, link_bytes_per_second_min, 125e6)
-LACUNA_KNOB(double, link_bytes_per_second_max, 1250e6)
 LACUNA_KNOB(double, width_factor, 3)
 LACUNA_KNOB(size_t, width_min, 3)
-LACUNA_KNOB(size_t, width_max, 64)
-// A new connection takes this many round trips to reach its speed, so there is no time to learn the
-// uplink's rate first. For that long, a site reads a long list on one lane for each so many bytes,
-// up to width_max. It then keeps them. journal/far-start.md has the numbers.
-LACUNA_KNOB(int, opening_round_trips, 12)
-LACUNA_KNOB(uint64_t, bytes_per_opening_lane, uint64_t{10} << 20U)
-// The uplink may prove narrow, so a first batch leaves part of those bytes for fewer lanes.
-LACUNA_KNOB(uint64_t, opening_batch_bytes, 4'400'000)
+LACUNA_KNOB(size_t, width_max, 32)
 // A slow start takes a round trip less for each doubling of the connections that share the bytes.
 LACUNA_KNOB(uint64_t, far_bytes_per_origin, uint64_t{64} << 10U)
 // Up to this much is in before a new connection would have been of use.
@@ -163,7 +155,6 @@ LACUNA_KNOB(double, share_bytes_max, 12e6)
 LACUNA_KNOB(double, lanes_filled, 0.8)
 LACUNA_KNOB(double, own_share_bytes_max, 32e6)
 LACUNA_KNOB(double, batch_round_trips, 12)
-LACUNA_KNOB(double, batch_round_trips_min, 5)
 LACUNA_KNOB(int, meeting_round_trips, 4)
 
 // ---- A site's index. journal/site-cache.md has what was measured.

@@ -79,7 +79,6 @@ class Origins {
   void MarkDown(const Address& origin);
   bool AnyDown() const;
   bool IsConnected(const Address& origin) const { return client_.HasIdleConnection(origin); }
-  size_t CountConnections() const { return client_.CountIdleConnections(); }
   // Best effort. A failure is not held against the origin.
   Task<> ConnectAhead(Address origin, CallOptions options);
   bool AnsweredLast(const Address& origin) const;

@@ -119,21 +119,6 @@ TEST_P(FarSite, ALoneHostFillsItsLinkThoughOneConnectionCannot) {
   EXPECT_LT(Simulate(scenario_).far_p99, 1.7);
 }
 
-// With only the connections that 1 Gbit/s needs, it takes over five floors.
-TEST_P(FarSite, AFastUplinkIsFilledFromTheStart) {
-  scenario_.origins = 3;
-  scenario_.host_mbit_s = scenario_.uplink_mbit_s = 10'000;
-  scenario_.host_cores = 16;
-  scenario_.scan_mb_s = 3000;
-  scenario_.footer_bytes = 25'000;
-  for (const uint32_t hosts : {1, 6}) {
-    scenario_.hosts = scenario_.far_hosts = hosts;
-    const Outcome outcome = Simulate(scenario_);
-    EXPECT_LT(outcome.far_p99, 4) << hosts;
-    EXPECT_LT(outcome.copies_crossing, 1.05) << hosts;
-  }
-}
-
 TEST_P(FarSite, HostsThatShareFewColumnsAreAboutAsQuickAsWithPeersOff) {
   scenario_.hosts = scenario_.far_hosts = 3;
   scenario_.far_ms = 160;

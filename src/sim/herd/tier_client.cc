@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "net/http/client.h"
 #include "net/placement.h"
 #include "net/preview.h"
 
@@ -103,8 +102,7 @@ TierClient::TierClient(Machine& machine, const Origins& origins, const Table& ta
       suspect_until_(origins.size()) {}
 
 void TierClient::ConnectAhead() {
-  for (size_t count = 0; count < std::max(origins_.size(), net::kFarConnections); ++count) {
-    const size_t origin = count % origins_.size();
+  for (uint32_t origin = 0; origin < origins_.size(); ++origin) {
     idle_[origin].push_back({std::make_shared<Connection>(machine_, origins_[origin]->machine())});
   }
 }
