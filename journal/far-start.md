@@ -114,7 +114,7 @@ So nothing is lost, and the slow runs are slow even when only one copy crosses. 
 5. **The site can open twice as wide as we meant.** In the run with 44 busy connections, one host had 21 at that origin, and the others 4 or 5. So the site had about 130, and not 64.
    That host evidently opened as if it were alone, and the others then added their shares.
 
-We could not repeat these counts on the quiet machine, where the wire is quicker. So we don't know how much of its 7 floors each of these explains.
+With the opening taken out, three runs sent 18, 39 and 24 thousand packets, and 669, 1,339 and 670 MB. We could not repeat these counts on the quiet machine, where the wire is quicker. So we don't know how much of its 7 floors each of these explains.
 
 **Our wrong guess** was that a site's lanes cost the same however they are divided, so that two real hosts and the simulator could stand for six. The simulator has no BBR, no receive
 windows and no cost for a packet. We had seen small packets cost a lone host 0.7 processor seconds, and BBR stay slow after a narrowing, and took both for details.
@@ -123,6 +123,9 @@ windows and no cost for a packet. We had seen small packets cost a lone host 0.7
 
 The goal of 2.2 floors is missed. Another try should hold the whole site to one number of lanes even when a host starts early, try 32 to 48 of them, and keep the pacing
 from narrowing a connection that is in its slow start. Keeping warm connections in the pool may gain by itself, but we never timed it alone, so it went out with the rest. Time each with six hosts on a quiet machine.
+
+Without the opening, two of five runs on the busy machine brought everything over the uplink twice. We did not find why. Our guess is that a host that waited for a core
+was left out of its site.
 
 The 0.52 s before the first request for chunks is a quarter of the wait. Spreading the footers over the idle connections would save about one round
 trip when those are cold, and lose one when a single connection is warm already, so we did not. Slow start takes another 0.6 s, and only padding
