@@ -9,6 +9,7 @@
 #include "backup/tag_names.h"
 #include "backup/transfer.h"
 #include "base/text.h"
+#include "format/new_table.h"
 #include "format/tree/page_search.h"
 #include "format/tree/tree.h"
 #include "net/restore_wire.h"
@@ -115,7 +116,19 @@ struct Counterpart {
   Status verdict;     // A failure unless it has every version that the backup has, or none.
 };
 
-Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
+// Whether the backup's table was dropped after that version, and its name was then used again.
+Result<bool> WasMadeAnewAfter(const BackupFolder& folder, const format::Token& head,
+                              uint64_t number) {
+  const auto pages = folder.ReadPages(head.table, {&head.root, 1});
+  // The walk that comes before any upload reports the damage.
+  if (!pages && pages.error().code != Code::kUnavailable) return false;
+  LACUNA_TRY(pages);
+  LACUNA_ASSIGN(const format::Root root, format::Root::Parse(pages->front()));
+  return format::FirstVersionNumber(root) > number;
+}
+
+Result<Counterpart> FindCounterpart(net::Tier& tier, const BackupFolder& folder,
+                                    const Versions& versions) {
   const format::Token& head = versions.back().token;
   const auto ask = [&](bool waits) {
     return tier.Heads({.tables = {{head.table, head}}},
@@ -141,6 +154,16 @@ Result<Counterpart> FindCounterpart(net::Tier& tier, const Versions& versions) {
             Code::kConflict, Reason::kTableExists,
             "the tier has {} table {}, so the backup's is left out; restore it onto an empty tier",
             found.dropped ? "dropped a" : "another", head.table)};
+  }
+  if (is_behind) {
+    LACUNA_ASSIGN(const bool is_anew, WasMadeAnewAfter(folder, head, latest));
+    if (is_anew) {
+      return Counterpart{
+          .verdict = Fail(Code::kConflict, Reason::kTableExists,
+                          "the tier has a table {} that was later dropped and made anew, so the "
+                          "backup's is left out; restore it onto an empty tier",
+                          head.table)};
+    }
   }
   Counterpart counterpart{latest, versions};
   const uint64_t last = std::min(latest, head.number);
@@ -258,7 +281,7 @@ class Restorer {
     LACUNA_TRY(tier_.PostInTurn(net::kRestorePath, net::Encode(net::RestoreRequest())));
     for (const auto& [table, versions] : index_.tables) {
       tier_.SetStage(table, net::kRestoreStage);
-      LACUNA_ASSIGN(theirs_[table], FindCounterpart(tier_, versions));
+      LACUNA_ASSIGN(theirs_[table], FindCounterpart(tier_, folder_, versions));
     }
     LACUNA_TRY(JudgeHalvesWithTier());
     LACUNA_TRY(JudgeTablesBehind());

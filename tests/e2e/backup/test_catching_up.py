@@ -86,6 +86,19 @@ def test_a_version_that_the_backup_lacks_stops_only_its_table(cluster, copy, tmp
     assert heads(copy) == before | {"u": later}
 
 
+@pytest.mark.parametrize("last_was_copied", [False, True])
+def test_a_table_that_was_made_anew_stops_only_itself(cluster, copy, tmp_path, last_was_copied):
+    before = heads(copy)
+    if not last_was_copied:
+        cluster.publish("t", write(tmp_path / "2.parquet", x=[2], y=[1]))
+    cluster.run("drop", "t")
+    row = write(tmp_path / "3.parquet", x=[3], y=[0])
+    later = {table: cluster.publish(table, row) for table in ("t", "u", "v")}
+    done = copy.update()
+    assert done.returncode == 1 and "dropped and made anew" in done.stderr, done.stderr
+    assert heads(copy) == later | {"t": before["t"]}
+
+
 def test_it_shows_no_half_of_a_commit_with_a_new_table_unasked(cluster, copy, tmp_path):
     before = heads(copy)
     for table in ("t", "v"):
