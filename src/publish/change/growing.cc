@@ -53,10 +53,27 @@ void CheckNotClosed(const Change& change, const std::string& name, const Path& s
                       change.typed.With("--allow-duplicates").Text()));
 }
 
+bool LiesIn(const Path& file, const Path& folder) {
+  return std::ranges::mismatch(folder, file).in1 == folder.end();
+}
+
+// Whether the file lies in or below the folder of one of the command's own growing files, and that
+// is nearer to it than the folder of the growing file at `other`. So two recorders may each close
+// files into their own folders.
+bool IsOfOwnRecorder(const Change& change, const StagedFile& file, const Path& other) {
+  Path base = file.source;
+  for ([[maybe_unused]] const Path& part : Path(file.entry.name)) base = base.parent_path();
+  return std::ranges::any_of(change.growing, [&](const Path& own) {
+    const Path folder = (base / own).parent_path();
+    const bool other_is_as_near = LiesIn(other, folder) && LiesIn(file.source, other.parent_path());
+    return own == file.entry.name || (LiesIn(file.source, folder) && !other_is_as_near);
+  });
+}
+
 // For a job that does not name this growing file, which may have been closed into any folder, whole
 // or in pieces. Those have every row that it had, so their size or their bounds can clear them.
 Status CheckNoneIsClosedForm(Table& table, const format::Root& draft, const Change& change,
-                             const std::string& name, const Arrivals& arrivals,
+                             const std::string& name, const Path& source, const Arrivals& arrivals,
                              Problems& problems) {
   LACUNA_ASSIGN(const auto found, format::FindFiles(draft.tree, table, {&name, 1}));
   if (!found.front() || found.front()->entry.live_rows() == 0) return {};
@@ -64,15 +81,9 @@ Status CheckNoneIsClosedForm(Table& table, const format::Root& draft, const Chan
   LACUNA_ASSIGN(const std::vector<Extent> extents, ExtentsOf(table, draft, {&growing, 1}));
   const Extent& grown = extents.front();
   const uint64_t least = grown.is_shared ? 1 : grown.rows;
-  const auto is_of_own_feed = [&](const StagedFile& file) {
-    return std::ranges::any_of(change.growing, [&](const Path& own) {
-      return own == file.entry.name || (own.parent_path() == Path(file.entry.name).parent_path() &&
-                                        own.parent_path() != Path(name).parent_path());
-    });
-  };
   uint64_t rows = 0;
   for (const StagedFile* file : arrivals.files) {
-    if (file->intent.doubles || file->intent.rewrites || is_of_own_feed(*file) ||
+    if (file->intent.doubles || file->intent.rewrites || IsOfOwnRecorder(change, *file, source) ||
         !std::ranges::equal(ExtentOf(*file, draft).columns, grown.columns, MayShareValue))
       continue;
     rows += file->entry.live_rows();
@@ -140,7 +151,7 @@ Status TrackGrowingFiles(Table& table, const Change& change, std::span<const Rem
       sources.erase(name);
     }
     if (problems.empty() && !change.is_fed && change.operation != kSyncOperation)
-      LACUNA_TRY(CheckNoneIsClosedForm(table, draft, change, name, arrivals, problems));
+      LACUNA_TRY(CheckNoneIsClosedForm(table, draft, change, name, source, arrivals, problems));
   }
   arrivals.index_notes.merge(contents.Notes());
   for (const std::string& name : change.growing) {

@@ -195,6 +195,36 @@ CLOSED = {
         refused rows_in_doubt ./out --replace mon/
         follow 1
         rows 10 11""",
+    "two recorders close files into folders of their own": """
+        write lake/x/open 10 12
+        write lake/y/open 11 13
+        publish ./lake/x --base ./lake --growing x/open.parquet
+        publish ./lake/y --base ./lake --growing y/open.parquet
+        write lake/x/mon/a 10 12 14
+        write lake/x/open 20
+        publish ./lake/x --base ./lake --growing x/open.parquet
+        rows 11 13 10 12 14 20""",
+    "two recorders whose names have no folder": """
+        write x/x-open 10 12
+        write y/y-open 11 13
+        publish ./x --growing x-open.parquet
+        publish ./y --growing y-open.parquet
+        write x/x-1 10 12 14
+        write x/x-open 20
+        publish ./x --growing x-open.parquet
+        rows 11 13 10 12 14 20""",
+    "a recorder whose folder has another's in it": """
+        write lake/open 10 12
+        write lake/y/open 11 13
+        publish ./lake --growing open.parquet --growing y/open.parquet
+        write lake/a 10 12 14
+        write lake/open 20
+        publish ./lake/a.parquet ./lake/open.parquet --growing open.parquet
+        rows 11 13 10 12 14 20""",
+    "beside another job's growing file in its own folder": f"""{GROWING}
+        write lake/a 10 11
+        write lake/other 30
+        refused rows_in_doubt ./lake/a.parquet ./lake/other.parquet --growing other.parquet""",
     "another day's file is not it": f"""{GROWING}
         write archive/a 30 31
         publish ./archive
