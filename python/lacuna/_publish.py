@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import re
+import shlex
 import subprocess
 import tempfile
 import uuid
@@ -19,6 +20,7 @@ from lacuna._errors import BadValue, Error, Missing, QueryError, Stale
 from lacuna._inputs import lasting_table
 
 _ERRORS: dict[int, type[Error]] = {1: QueryError, 2: QueryError, 3: Missing, 4: Stale}
+_SWITCHES = frozenset(["--append", "--by-values", "--allow-duplicates"])
 _log = logging.getLogger("lacuna")
 
 
@@ -47,6 +49,14 @@ def publish(  # noqa: PLR0913 (each is a flag of the command)
     common = [] if config is None else [f"--config={os.path.expanduser(config)}"]
     if upsert_by is not None and not isinstance(upsert_by, str):
         upsert_by = ",".join(upsert_by)
+    values = {"replace-where": replace_where, "upsert-by": upsert_by, "id": id}
+    for flag, value in values.items():
+        # The program would take the next word as the value of an empty flag.
+        if value is not None and not (isinstance(value, str) and value):
+            raise BadValue(
+                f"{flag.replace('-', '_')} must be a string that is not empty, or None",
+                "bad_parameters",
+            )
     paths = _as_paths(data)
     flags = []
     with tempfile.TemporaryDirectory(prefix="lacuna-") as folder:
@@ -57,12 +67,11 @@ def publish(  # noqa: PLR0913 (each is a flag of the command)
             flags.append(f"--base={folder}")
             reapply = upsert_by is not None
             by_values = by_values or not _exists(table, common)
-        values = {"replace-where": replace_where, "upsert-by": upsert_by, "id": id}
         switches = {"append": append, "by-values": by_values, "reapply": reapply}
         switches["allow-duplicates"] = allow_duplicates
         flags += [f"--{flag}={value}" for flag, value in values.items() if value is not None]
         flags += [f"--{flag}" for flag, is_on in switches.items() if is_on]
-        return _run("publish", *common, *flags, "--", table, *paths).strip()
+        return _run("publish", *common, *flags, "--", table, *paths, frames=folder).strip()
 
 
 def _as_paths(data: Any) -> list[str] | None:
@@ -90,7 +99,27 @@ def _exists(table: str, common: list[str]) -> bool:
     return any(known["table"] == table.lower() for known in tables)
 
 
-def _run(*words: str) -> str:
+def _advise_for_frame(message: str, folder: str, given: Sequence[str]) -> str:
+    """Rewords the commands that a refusal offers, since the frame's file in `folder` is deleted."""
+    known = {word.partition("=")[0] for word in given}
+
+    def reword(offer: re.Match[str]) -> str:
+        if folder not in offer[0]:
+            return offer[0]
+        words = shlex.split(offer[1])
+        added = [word for word in words if word.startswith("--") and word not in known]
+        if added and _SWITCHES.issuperset(added):
+            keywords = ", ".join(f"{flag[2:].replace('-', '_')}=True" for flag in added)
+            return f"call again with `{keywords}`"
+        words = ["FILE" if word.startswith(folder + os.sep) else word for word in words]
+        words = [word for word in words if word not in ("--base", folder)]
+        return f"write the frame to a Parquet file, and run `{shlex.join(words)}`"
+
+    message = re.sub(r"`(lacuna publish (?:[^`'\"\\]|\\.|'[^']*'|\"'\")*)`", reword, message)
+    return re.sub(re.escape(folder) + r"/frame-\w+\.parquet", "the frame", message)
+
+
+def _run(*words: str, frames: str | None = None) -> str:
     program = os.environ.get("LACUNA_BIN", "lacuna")
     try:
         done = subprocess.run(
@@ -114,6 +143,8 @@ def _run(*words: str) -> str:
     last = re.search(r"^lacuna: (?:error|refused as \w+ \((\w+)\)): ", done.stderr, re.MULTILINE)
     message = done.stderr[last.end() if last else 0 :].strip()
     reason = last if last and last[1] else re.search(r"\[(\w+)\]", message)
+    if frames is not None:
+        message = _advise_for_frame(message, frames, words)
     raise _ERRORS.get(done.returncode, Error)(
         message or f"`lacuna {words[0]}` ended with status {done.returncode}",
         reason[1] if reason else "",

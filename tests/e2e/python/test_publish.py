@@ -58,7 +58,7 @@ def test_paths_keep_their_names_and_their_table_its_mode(desk, publish):
     publish([str(desk.write("b.parquet", x=[2]))], append=True)
     assert desk.rows("SELECT _file FROM @") == [("a.parquet",), ("b.parquet",)]
     publish({"x": [3]})
-    with pytest.raises(lacuna.QueryError, match="by-values"):
+    with pytest.raises(lacuna.QueryError, match="`by_values=True`"):
         publish({"x": [2]}, upsert_by="x")
     publish({"x": [4]}, replace_where="x > 1", by_values=True)
     assert desk.rows() == [(1,), (4,)]
@@ -78,3 +78,22 @@ def test_an_index_is_stored_or_refused(desk, publish):
             publish(bad)
     publish(frame)
     assert desk.rows("SELECT id, x FROM @") == [(10, 5), (11, 6)]
+
+
+def test_a_refusal_of_a_frame_names_no_file_that_is_gone(desk, publish):
+    publish({"day": [1, 2, 3], "sym": ["a", "b`", "c"]})
+    fix = {"day": [2], "sym": ["b`"]}
+    with pytest.raises(lacuna.QueryError, match="call again with `append=True`") as refusal:
+        publish(fix, replace_where="sym = 'b`'")
+    assert "/frame-" not in str(refusal.value) and "--base" not in str(refusal.value)
+    assert " FILE " in str(refusal.value)
+    publish(fix, replace_where="sym = 'b`'", append=True)
+    assert desk.rows("SELECT day FROM @") == [(1,), (3,), (2,)]
+
+
+@pytest.mark.parametrize("bad", [{"id": ""}, {"id": 7}, {"replace_where": ""}, {"upsert_by": []}])
+def test_an_argument_that_is_empty_or_no_text_is_refused(desk, publish, bad):
+    publish({"x": [1]})
+    with pytest.raises(ValueError, match=next(iter(bad))):
+        publish({"x": [2]}, append=True, **bad)
+    assert desk.rows() == [(1,)]
