@@ -280,6 +280,13 @@ def test_files_that_rotate_stay_in_the_order_of_their_writing(lake, synced, curr
 
 
 @on_disk
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no old bytes show the direction")
+def test_files_that_all_rotated_between_two_syncs_stay_in_the_order_of_their_writing(lake):
+    states = [{"log": 0}, {"log.2": 1, "log.1": 2, "log": 3}]
+    assert order_after(lake, states, "--growing=log.parquet") == [1, 2, 3]
+
+
+@on_disk
 @pytest.mark.parametrize("closed", ["h1", "current1", "current.1"])
 def test_a_recorder_that_renames_is_refused_without_growing(lake, closed):
     order_after(lake, [{"current": 0}])
