@@ -492,6 +492,7 @@ README's [known issues](../../README.md#known-issues) say what is open now. Some
 - [Answers that were held back made named versions wait](hosts/held-answers-kept-their-workers.md)
 - [A host could not start on a full disk](hosts/host-cannot-start-on-full-disk.md)
 - [What a host still gets wrong](hosts/host-limits-left-open.md)
+- [A query's last note reached the next query, which failed with "a worker sent nonsense"](hosts/late-note-reached-next-query.md)
 - [The latest can't be fetched beside a pin of an expired version](hosts/latest-refused-beside-an-expired-pin.md)
 - [A failed publish's chunks, and a dropped table's results, stayed on hosts](hosts/leftovers-on-hosts.md)
 - [What earlier queries had left in a worker refused one that fits](hosts/leftovers-refuse-a-query.md)

@@ -76,8 +76,9 @@ Status Decode(const Path& scratch) {
   if (!kSanitized) {
     LACUNA_ASSIGN(net::Socket socket, LeaveOtherThreadsBehind(scratch));
     const auto link = std::make_shared<WorkerLink>(std::move(socket));
+    const auto line = std::make_shared<host::DaemonLine>(*link);
     SetTemporarySource(
-        [link, parent = std::make_shared<host::Daemon>(*link)] { return parent->AskForFile(); });
+        [link, line, parent = line->BeginJob()]() mutable { return parent.AskForFile(); });
     LACUNA_TRY(host::Confine());
   }
   ::prctl(PR_SET_NAME, "lacuna-decoder");

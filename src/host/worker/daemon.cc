@@ -10,17 +10,32 @@
 
 namespace lacuna::host {
 
-uint64_t Daemon::NextTag() {
+Daemon DaemonLine::BeginJob() {
+  const MutexLock lock(job_mutex_);
+  LACUNA_CHECK(running_job_ == kNoJob);
+  running_job_ = ++jobs_begun_;
+  return {*this, running_job_};
+}
+
+Daemon DaemonLine::ForCurrentJob() {
+  const MutexLock lock(job_mutex_);
+  return {*this, running_job_};
+}
+
+template <typename Send>
+bool DaemonLine::SendFor(uint64_t job, const Send& send) {
+  const MutexLock lock(job_mutex_);
+  if (job == kNoJob || job != running_job_) return false;
+  if (!send(link_)) EndWithoutDaemon();
+  return true;
+}
+
+uint64_t DaemonLine::NextTag() {
   const MutexLock lock(mutex_);
   return ++last_tag_;
 }
 
-Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
-  return Call(kind, NextTag(), body);
-}
-
-Result<std::string> Daemon::Call(Kind kind, uint64_t tag, std::string_view body) {
-  if (!link_.Send(kind, tag, body)) EndWithoutDaemon();
+std::string DaemonLine::AwaitReply(uint64_t tag) {
   MutexLock lock(mutex_);
   while (!replies_.contains(tag)) {
     if (std::exchange(receiving_, true)) {
@@ -39,8 +54,24 @@ Result<std::string> Daemon::Call(Kind kind, uint64_t tag, std::string_view body)
     receiving_ = false;
     replied_.notify_all();
   }
-  std::string reply = std::move(replies_.extract(tag).mapped());
-  lock.unlock();
+  return std::move(replies_.extract(tag).mapped());
+}
+
+Message DaemonLine::Receive() {
+  std::optional<Message> message = link_.Receive();
+  if (!message) EndWithoutDaemon();
+  return *std::move(message);
+}
+
+Result<std::string> Daemon::Call(Kind kind, std::string_view body) {
+  return Call(kind, line_->NextTag(), body);
+}
+
+Result<std::string> Daemon::Call(Kind kind, uint64_t tag, std::string_view body) {
+  if (!line_->SendFor(job_, [&](WorkerLink& link) { return link.Send(kind, tag, body); })) {
+    return Fail(Code::kCancelled, Reason::kCancelled, "the query has already ended");
+  }
+  std::string reply = line_->AwaitReply(tag);
   ByteReader in(reply);
   LACUNA_TRY(ReadStatus(in));
   reply.erase(0, reply.size() - in.rest().size());
@@ -48,13 +79,13 @@ Result<std::string> Daemon::Call(Kind kind, uint64_t tag, std::string_view body)
 }
 
 std::vector<net::Socket> Daemon::TakeSockets(uint64_t tag) {
-  const MutexLock lock(mutex_);
-  auto found = sockets_.extract(tag);
+  const MutexLock lock(line_->mutex_);
+  auto found = line_->sockets_.extract(tag);
   return found ? std::move(found.mapped()) : std::vector<net::Socket>();
 }
 
 Result<std::unique_ptr<File>> Daemon::AskForFile() {
-  const uint64_t tag = NextTag();
+  const uint64_t tag = line_->NextTag();
   LACUNA_ASSIGN(const std::string name, Call(Kind::kOpenFile, tag, {}));
   const std::vector<net::Socket> handed = TakeSockets(tag);
   const int descriptor = handed.empty() ? -1 : ::dup(handed.front().fd());
@@ -63,38 +94,26 @@ Result<std::unique_ptr<File>> Daemon::AskForFile() {
 }
 
 void Daemon::Note(Kind kind, std::string_view body, uint64_t tag) {
-  const MutexLock lock(job_mutex_);
-  if (in_job_ && !link_.Queue(kind, tag, body)) EndWithoutDaemon();
+  line_->SendFor(job_, [&](WorkerLink& link) { return link.Queue(kind, tag, body); });
 }
 
 void Daemon::Note(Kind kind, std::span<const std::string_view> parts, uint64_t tag) {
   if (parts.size() == 1) return Note(kind, parts.front(), tag);
-  const MutexLock lock(job_mutex_);
-  if (in_job_ && !link_.Send(kind, tag, parts)) EndWithoutDaemon();
+  line_->SendFor(job_, [&](WorkerLink& link) { return link.Send(kind, tag, parts); });
 }
 
 void Daemon::Tell(Kind kind, std::string_view body) {
-  const MutexLock lock(job_mutex_);
-  if (in_job_ && !link_.Send(kind, 0, body)) EndWithoutDaemon();
-}
-
-Job Daemon::BeginJob() {
-  Job job = Job::Decode(Receive().body);
-  const MutexLock lock(job_mutex_);
-  in_job_ = true;
-  return job;
+  line_->SendFor(job_, [&](WorkerLink& link) { return link.Send(kind, 0, body); });
 }
 
 void Daemon::EndJob(std::string_view body) {
-  const MutexLock lock(job_mutex_);
-  if (std::exchange(in_job_, false) && !link_.Send(Kind::kDone, 0, body)) EndWithoutDaemon();
+  line_->SendFor(job_, [&](WorkerLink& link) LACUNA_UNCHECKED {  // SendFor holds the lock.
+    line_->running_job_ = DaemonLine::kNoJob;
+    return link.Send(Kind::kDone, 0, body);
+  });
 }
 
-Message Daemon::Receive() {
-  std::optional<Message> message = link_.Receive();
-  if (!message) EndWithoutDaemon();
-  return *std::move(message);
-}
+Message Daemon::Receive() { return line_->Receive(); }
 
 void EndWithoutDaemon() { std::_Exit(EXIT_SUCCESS); }
 

@@ -4,6 +4,8 @@
 #include <condition_variable>
 #include <cstdint>
 #include <map>
+#include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,11 +17,16 @@
 
 namespace lacuna::host {
 
+class DaemonLine;
+
+// The daemon, for one job. The daemon takes whatever it receives to be about the job that runs now,
+// but an engine's thread may still be destroying a part of an earlier one, such as a fill. So once
+// its job has ended, a Daemon sends nothing: its notes are dropped, and its calls fail. An object
+// that may outlive its job keeps a copy, which is valid for as long as the DaemonLine.
+//
 // Thread-safe. If the daemon has gone, every call ends the process.
 class Daemon {
  public:
-  explicit Daemon(WorkerLink& link) : link_(link) {}
-
   // Waits for the reply, and returns what follows its Status.
   Result<std::string> Call(Kind kind, std::string_view body = {});
   // Those that came before the reply to a call.
@@ -32,21 +39,51 @@ class Daemon {
   void Note(Kind kind, std::span<const std::string_view> parts, uint64_t tag);
   // The same, but it leaves at once.
   void Tell(Kind kind, std::string_view body = {});
-  // Waits for the next job. Its inputs are yet to be received.
-  Job BeginJob();
-  // Sends kDone, unless that has been done. Until the next job, notes are then dropped.
+  // Sends kDone, unless that has been done.
   void EndJob(std::string_view body);
-  // The next message. No call may be running.
+  // The job's next input. No call may be running.
   Message Receive();
 
  private:
-  uint64_t NextTag();
+  friend class DaemonLine;
+
+  Daemon(DaemonLine& line, uint64_t job) : line_(&line), job_(job) {}
+
   Result<std::string> Call(Kind kind, uint64_t tag, std::string_view body);
 
+  DaemonLine* line_;
+  uint64_t job_;
+};
+
+// A worker's link to the daemon, which all its jobs use in turn. Thread-safe.
+class DaemonLine {
+ public:
+  explicit DaemonLine(WorkerLink& link) : link_(link) {}
+
+  // The next message. No call may be running.
+  Message Receive();
+  // The last job must have ended.
+  Daemon BeginJob();
+  // The daemon for the job that runs now. Between jobs, it is one that never sends anything.
+  Daemon ForCurrentJob();
+
+ private:
+  friend class Daemon;
+
+  static constexpr uint64_t kNoJob = 0;
+
+  // Every message leaves through here. It calls `send` only if `job` is running, and says whether.
+  template <typename Send>
+  bool SendFor(uint64_t job, const Send& send);
+  uint64_t NextTag();
+  std::string AwaitReply(uint64_t tag);
+
   WorkerLink& link_;
-  // An engine's thread may let go of a fill just as the job ends. Its note must not reach the next.
+
+  // Held while a message is sent, so that none can follow its job's kDone.
   Mutex job_mutex_;
-  bool in_job_ LACUNA_GUARDED_BY(job_mutex_) = false;
+  uint64_t jobs_begun_ LACUNA_GUARDED_BY(job_mutex_) = 0;
+  uint64_t running_job_ LACUNA_GUARDED_BY(job_mutex_) = kNoJob;
 
   Mutex mutex_;
   std::condition_variable replied_;

@@ -21,7 +21,7 @@ constexpr Duration kGuessCheckInterval = std::chrono::milliseconds(5);
 
 class RemoteFill final : public fill::Fill {
  public:
-  RemoteFill(Daemon& daemon, ChunkReader& chunks, std::vector<format::FileChunks> needs,
+  RemoteFill(Daemon daemon, ChunkReader& chunks, std::vector<format::FileChunks> needs,
              ByteReader started, const std::stop_token& stop)
       : daemon_(daemon),
         chunks_(chunks),
@@ -146,7 +146,7 @@ class RemoteFill final : public fill::Fill {
     }
   }
 
-  Daemon& daemon_;
+  Daemon daemon_;  // A copy, since the fill's destructor may run during a later job.
   ChunkReader& chunks_;
   const std::vector<format::FileChunks> needs_;
   const std::string name_;  // in messages

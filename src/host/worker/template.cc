@@ -58,18 +58,20 @@ Status EndWithDaemon(int link_fd) try {
   ExitOnError(EndWithDaemon(link.fd()));
   ExitOnError(engine.Start());
 
-  Daemon daemon(link);
-  SetTemporarySource([&daemon] { return daemon.AskForFile(); });
-  query::SetSpillGate([&daemon](uint64_t bytes) -> Result<uint64_t> {
+  DaemonLine line(link);
+  SetTemporarySource([&line] { return line.ForCurrentJob().AskForFile(); });
+  query::SetSpillGate([&line](uint64_t bytes) -> Result<uint64_t> {
     ByteWriter wanted;
     wanted.U64(bytes);
-    LACUNA_ASSIGN(const std::string room, daemon.Call(Kind::kSpillRoom, wanted.view()));
+    LACUNA_ASSIGN(const std::string room,
+                  line.ForCurrentJob().Call(Kind::kSpillRoom, wanted.view()));
     return ByteReader(room).U64();
   });
   ParsedMetadata parsed(settings.cache_bytes);
   while (true) {
-    const Job job = daemon.BeginJob();
+    const Job job = Job::Decode(line.Receive().body);
     {
+      Daemon daemon = line.BeginJob();
       RemoteSource source(daemon, parsed, settings.mirror_folder);
       RunJob(job, daemon, engine, source, settings.engine.threads);
     }
