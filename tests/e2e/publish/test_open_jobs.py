@@ -65,3 +65,19 @@ def test_a_reload_after_a_sort_stands_where_the_sort_put_its_rows(desk):
         write again/2 20@1 21@1""")
     desk.run("publish @ ./again --replace-where id//10=2", check=False)
     assert desk.column("id") == [10, 11, 20, 21, 30, 31]
+
+
+def test_a_reload_after_a_sort_stays_behind_a_day_that_was_corrected(desk):
+    """The sorted file lists the correction last, where the first compaction had stored it."""
+    Story(desk).play("""
+        write lake/1 10 11
+        write lake/2 20 21
+        write lake/3 30 31
+        publish ./lake --by-values
+        write fix 10@1 11@1
+        publish ./fix.parquet --upsert-by id
+        compact
+        compact --sort-by id
+        write again/2 20@2 21@2""")
+    desk.run("publish @ ./again --replace-where id//10=2", check=False)
+    assert desk.column("id") == [10, 11, 20, 21, 30, 31]
