@@ -73,63 +73,15 @@ void AddTo(MeanState<T>& state, Int128 amount, size_t rows) {
   AddTo(state.value, amount);
 }
 
-// Each group's sum of small integers and its count of rows, in one word. One addition then takes a
-// row, where the engine's state needs three writes and three times the room in the cache.
-class PackedSums {
- public:
-  explicit PackedSums(duck::ClientContext& context) : words_(context) {}
-
-  // Returns false, with nothing done, if the numbers are too large.
-  template <typename State>
-  bool Add(simd::Integers numbers, const uint32_t* groups, std::span<State> states) {
-    const simd::Range range = simd::RangeOf(numbers);
-    if (range.least <= -kNumberLimit || range.most >= kNumberLimit) return false;
-    if (rows_ + numbers.size() > kRowsMax) Settle(states);
-    rows_ += numbers.size();
-    words_.resize(states.size());
-    int64_t* words = words_.data();
-#pragma GCC unroll 4
-    for (size_t row = 0; row < numbers.size(); ++row)
-      words[groups[row]] += (numbers[row] << kCountBits) + 1;
-    return true;
-  }
-
-  template <typename State>
-  void Settle(std::span<State> states) {
-    for (size_t group = 0; group < words_.size(); ++group) {
-      const int64_t word = words_[group];
-      if (word != 0) AddTo(states[group], word >> kCountBits, word & kRowsMax);
-    }
-    Clear();
-  }
-
-  void Clear() {
-    words_.clear();
-    rows_ = 0;
-  }
-
- private:
-  static constexpr int kCountBits = 18;
-  static constexpr size_t kRowsMax = (size_t{1} << kCountBits) - 1;
-  // So that the sum of kRowsMax numbers fits in the bits above the count.
-  static constexpr int64_t kNumberLimit = int64_t{1} << (63 - (2 * kCountBits));
-
-  CountedVector<int64_t> words_;  // by group
-  size_t rows_ = 0;               // in all of those
-};
-
 // Of integers and decimals.
 template <typename StateType>
 class IntegerSumTally final : public NumberTally<int64_t> {
  public:
+  using NumberTally::NumberTally;
   using State = StateType;
-
-  IntegerSumTally(duck::ClientContext& context, const GroupCall& call, RowValues& values)
-      : NumberTally(context, call, values), packed_(context) {}
 
   void Clear() override {
     Tally::Clear();
-    packed_.Clear();
     may_overflow_ = false;
   }
 
@@ -137,11 +89,8 @@ class IntegerSumTally final : public NumberTally<int64_t> {
   // Once a term has needed over 64 bits, the engine must check each addition.
   bool AddQuickly(const PlacedRows& rows, const uint8_t* wanted) override {
     may_overflow_ = may_overflow_ || !NumberTally::AddQuickly(rows, wanted);
-    if (may_overflow_) Settle();
     return !may_overflow_;
   }
-
-  void Settle() override { packed_.Settle(std::span(states<State>(), size())); }
 
   bool AddNumbers(Columns columns, const PlacedRows& rows) override {
     const simd::Integers numbers = columns[0];
@@ -150,13 +99,11 @@ class IntegerSumTally final : public NumberTally<int64_t> {
       AddTo(sums[run.group], simd::Sum(run.Of(numbers)), run.end - run.begin);
     if (!rows.runs().empty()) return true;
     const uint32_t* groups = rows.groups.data();
-    if (packed_.Add(numbers, groups, std::span(sums, size()))) return true;
 #pragma GCC unroll 4
     for (size_t row = 0; row < numbers.size(); ++row) AddTo(sums[groups[row]], numbers[row], 1);
     return true;
   }
 
-  PackedSums packed_;
   bool may_overflow_ = false;
 };
 
