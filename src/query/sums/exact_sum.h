@@ -172,6 +172,11 @@ class ExactSum {
   void Reach(int word) {
     if (word <= top_) [[likely]]
       return;
+    // Every group of every partial gets here once, and its counters are still 0.
+    if (top_ == 0) {
+      top_ = word;
+      return;
+    }
     const size_t rise = std::min<size_t>(word - std::exchange(top_, word), counters_.size());
     std::shift_right(counters_.begin(), counters_.end(), rise);
     std::fill_n(counters_.begin(), rise, Counter());
