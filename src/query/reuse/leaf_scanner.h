@@ -26,6 +26,9 @@ class LeafScanner {
   // Empty if it would have more than `groups_max` groups, or very large rows.
   std::optional<std::string> Scan(const RowGroups& next, uint64_t groups_max);
 
+  // Between two scans, the caller may make other partials with it. Null for a top-N.
+  Accumulator* accumulator() { return aggregates_ ? &*aggregates_ : nullptr; }
+
  private:
   // Calls `take` with each batch of the rows that pass the filters, for as long as it returns true.
   bool Read(const RowGroups& next, const std::function<bool(duck::DataChunk&)>& take);

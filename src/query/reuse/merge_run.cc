@@ -162,7 +162,7 @@ size_t MergeRun::LeafOf(const RowGroup& row_group) const {
 
 void MergeRun::Work(RowGroupFeed* feed) {
   for (size_t i = next_ready_++; i < ready_.size() && !given_up_; i = next_ready_++) {
-    Complete(ready_[i], Merge(ready_[i]));
+    Complete(ready_[i], Merge(ready_[i], nullptr), nullptr);
   }
   if (feed != nullptr) plan_.sifted ? ScanInOrder(*feed) : ScanAsChunksArrive(*feed);
 }
@@ -211,7 +211,7 @@ void MergeRun::ScanInOrder(RowGroupFeed& feed) {
 void MergeRun::Scan(size_t leaf, LeafScanner& scanner, const LeafScanner::RowGroups& row_groups) {
   auto partial = scanner.Scan(row_groups, GroupsMax(leaf));
   if (!partial && query_.reuse != nullptr) query_.reuse->Keep(KeyOf(leaf), kTooManyGroups);
-  Complete(leaf, std::move(partial));
+  Complete(leaf, std::move(partial), scanner.accumulator());
 }
 
 std::shared_ptr<const std::string> MergeRun::TakePartial(size_t piece) {
@@ -221,13 +221,15 @@ std::shared_ptr<const std::string> MergeRun::TakePartial(size_t piece) {
   return partial;
 }
 
-std::optional<std::string> MergeRun::Merge(size_t piece) {
+std::optional<std::string> MergeRun::Merge(size_t piece, Accumulator* spare) {
   if (recipe_.top) {
     TopRows merged(recipe_);
     for (const size_t child : pieces_[piece].children) merged.Merge(*TakePartial(child));
     return merged.Finish();
   }
-  Accumulator merged(context_, recipe_);
+  std::optional<Accumulator> own;
+  Accumulator& merged = spare != nullptr ? *spare : own.emplace(context_, recipe_);
+  merged.Clear();
   for (const size_t child : pieces_[piece].children) {
     merged.Merge(*TakePartial(child));
     if (merged.groups() > GroupsMax(piece)) return std::nullopt;
@@ -235,7 +237,7 @@ std::optional<std::string> MergeRun::Merge(size_t piece) {
   return merged.Finish();
 }
 
-void MergeRun::Complete(size_t piece, std::optional<std::string> partial) {
+void MergeRun::Complete(size_t piece, std::optional<std::string> partial, Accumulator* spare) {
   const uint64_t bytes_max = query_.options().memory_bytes_max / kPartsOfMemory;
   while (partial && (bytes_held_ += partial->size()) <= bytes_max) {
     progress_[piece].partial = std::make_shared<const std::string>(*std::move(partial));
@@ -245,7 +247,7 @@ void MergeRun::Complete(size_t piece, std::optional<std::string> partial) {
     if (piece == root_) return;
     piece = pieces_[piece].parent;
     if (--progress_[piece].awaited > 0) return;
-    partial = Merge(piece);
+    partial = Merge(piece, spare);
   }
   given_up_ = true;
 }

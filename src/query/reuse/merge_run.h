@@ -58,10 +58,11 @@ class MergeRun {
   void ScanAsChunksArrive(RowGroupFeed& feed);
   void ScanInOrder(RowGroupFeed& feed);
   void Scan(size_t leaf, LeafScanner& scanner, const LeafScanner::RowGroups& row_groups);
-  std::optional<std::string> Merge(size_t piece);
+  // `spare` may be null. A scanner's has its memory already, and that is still in the cache.
+  std::optional<std::string> Merge(size_t piece, Accumulator* spare);
   std::shared_ptr<const std::string> TakePartial(size_t piece);
   // Takes a piece's partial, and merges each piece above that waited only for it.
-  void Complete(size_t piece, std::optional<std::string> partial);
+  void Complete(size_t piece, std::optional<std::string> partial, Accumulator* spare);
 
   duck::ClientContext& context_;
   QueryState& query_;
