@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstring>
 #include <functional>
 #include <limits>
 
@@ -21,8 +22,17 @@ int64_t ToInteger(double small) { return std::bit_cast<int64_t>(small + kRounder
 
 template <typename T>
 void GatherAny(const T* __restrict entries, std::span<const uint32_t> codes, T* __restrict out) {
+  // One read takes two codes, and one write takes their two entries.
+  using Two [[gnu::vector_size(2 * sizeof(T))]] = T;
+  static_assert(std::endian::native == std::endian::little);
 #pragma GCC unroll 4
-  for (size_t i = 0; i < codes.size(); ++i) out[i] = entries[codes[i]];
+  for (size_t i = 0; i + 1 < codes.size(); i += 2) {
+    uint64_t both = 0;
+    std::memcpy(&both, &codes[i], sizeof both);
+    const Two two = {entries[static_cast<uint32_t>(both)], entries[both >> 32]};
+    std::memcpy(out + i, &two, sizeof two);
+  }
+  if (codes.size() % 2 != 0) out[codes.size() - 1] = entries[codes.back()];
 }
 
 auto WithOperator(Operator op, const auto& run) {
