@@ -125,17 +125,9 @@ LACUNA_CLONED size_t AddSlices(std::span<const double> terms, Cuts cuts, const u
         for (size_t lane = 0; lane < lanes.size(); ++lane) sliced[i][lane] = lanes[lane];
         all.lanes[3] += lanes[3];
       }
-      const auto add = [&](size_t i) {
-        *reinterpret_cast<Four*>(&sums[groups[first + i]]) += *reinterpret_cast<Four*>(sliced[i]);
-      };
-      // Neighbours often share a group, and an addition would then wait for the one before. So the
-      // four quarters take turns.
-      const size_t quarter = count / 4;
-      for (size_t i = 0; i < quarter; ++i) {
 #pragma GCC unroll 4
-        for (size_t part = 0; part < 4; ++part) add((part * quarter) + i);
-      }
-      for (size_t i = 4 * quarter; i < count; ++i) add(i);
+      for (size_t i = 0; i < count; ++i)
+        *reinterpret_cast<Four*>(&sums[groups[first + i]]) += *reinterpret_cast<Four*>(sliced[i]);
     }
     return terms.size() - all.terms();
   });
