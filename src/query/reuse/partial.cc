@@ -1,7 +1,5 @@
 #include "query/reuse/partial.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <span>
 #include <vector>
@@ -21,16 +19,6 @@ using duck::idx_t;
 constexpr size_t kAlignment = 8;
 
 size_t Padding(size_t size) { return (kAlignment - (size % kAlignment)) % kAlignment; }
-
-// Partials wait for their siblings, so a cold scan writes many of them to memory that it has never
-// used. One call for all the pages is quicker than a fault for each. If it fails, they still fault.
-void MakeResident(std::span<char> room) {
-  constexpr size_t kPageBytes = 4096;
-  constexpr size_t kBytesMin = 32 * kPageBytes;
-  if (room.size() < kBytesMin) return;
-  room = room.subspan(-reinterpret_cast<uintptr_t>(room.data()) % kPageBytes);
-  ::madvise(room.data(), room.size() / kPageBytes * kPageBytes, MADV_POPULATE_WRITE);
-}
 
 // The vector is flat, and its nulls are zeros. A text that is too long to lie in its value follows
 // the values, and its value has no address.
@@ -132,7 +120,6 @@ std::string Accumulator::Finish() {
   for (const auto& tally : table_.tallies()) bytes += groups() * tally->width();
   std::string partial;
   partial.reserve(bytes);
-  MakeResident({partial.data(), bytes});
   const auto append = [&](const void* data, size_t size) {
     partial.append(static_cast<const char*>(data), size);
   };
