@@ -103,3 +103,55 @@ A leaf with over 8,192 groups, and more than one for each 16 rows, is still give
 
 The tests are `test_fused_aggregates.py` and `test_page_decoding.py` in tests/e2e/query, `exact_sum_test.cc` and `page_reader_test.cc`.
 The first compares generated queries with the engine's plan, bit for bit, and `LACUNA_FUSED_SEEDS` makes it try more.
+
+## A cold host
+
+In a herd of six on a quiet machine, a host took 3.7 processor seconds for the totals and 5.4 for VWAP. VWAP's wait of 2.04 floors is
+about 1.55 s on four cores, so the cores were busy for 87% of it. A wait of 1.05 floors allows 3.2 processor seconds at most.
+
+We suspected the partials, since each row group makes one of 5,000 groups and about 1 MB. **They were not the main cost.** With their keys,
+copies and page faults they were under a quarter of the worker, and a seventh of the host.
+
+The table has a host's processor milliseconds, from perf's `cpu-clock` samples of
+`python -m bench.herd.fair --hosts 2 --seed 1 --files 4`, which reads 22 million rows. Each figure is the mean of two hosts in four runs,
+and the two builds took turns. The machine was a virtual Xeon at a load of over 100, and the totals were measured at another time than
+VWAP. So compare builds, and not queries. A stage that did not change moved by up to 10%.
+
+| Stage | Totals, before | After | VWAP, before | After |
+|---|--:|--:|--:|--:|
+| **The daemon** | 614 | 641 | 777 | 771 |
+| **The worker** | 622 | 625 | 1,237 | 1,158 |
+| Reading chunks back, and checking them | 118 | 123 | 139 | 142 |
+| Snappy | 95 | 94 | 117 | 115 |
+| Unpacking codes and differences | 103 | 105 | 99 | 95 |
+| Looking codes up | 95 | 84 | 118 | 105 |
+| Slices | 59 | 65 | 147 | 145 |
+| Counts, and sums and extremes of integers, by group | 2 | 2 | 154 | 147 |
+| Arithmetic, and sums of integers with no groups | 52 | 48 | 45 | 42 |
+| Numbering keys, in scans and merges | 0 | 0 | 87 | 78 |
+| Settling and merging states | 0 | 0 | 73 | 53 |
+| Copies | 12 | 13 | 53 | 52 |
+| Page faults and maps | 7 | 8 | 76 | 71 |
+| The rest | 78 | 81 | 128 | 113 |
+
+In one of those runs of VWAP, the daemon spent 191 ms on writing, 178 on SHA-256, 109 in the kernel's network, 90 on copies, 73 on TLS,
+45 on page faults and 30 on reading for peers. In another, about 40 ms passed at each end with the cores mostly idle.
+
+Three changes were kept. Together they save 4% of a host's time for VWAP, and nothing that shows for the totals. Each gain is read from
+the stages that the change touches, in a build that has all three.
+
+| Change | Gain for VWAP | Kept |
+|---|---|---|
+| An exact sum's first term shifts no counters (2441f0d4e) | Most of the 20 ms of settling and merging | Yes |
+| Merges use the scanner's table, which has its memory already (2e41a9f31) | About 15 ms of numbering and faults | Yes. That table keeps the size of its largest merge until the scan ends. |
+| Codes are looked up two at a time (be7e3b15f) | 6 to 13 ms, and 11 for the totals | Yes |
+| A small integer's sum and count share a word (a5a55c06a) | 18 ms in one run, but finding each batch's range cost 10 | No |
+| Four quarters of a batch take turns, so that additions to one group don't wait for each other (8f9288b01) | A quarter of the additions in a microbenchmark, but 5 ms in a host | No |
+| `MADV_POPULATE_WRITE` for each large partial (a16d4a76d) | 11 ms of faults, and nothing in the whole | No |
+| A scan that is behind takes the earliest row group that has arrived, so that fewer partials wait | 26,000 faults against 27,000 | No, and not committed |
+| Prefetching each row's state | Slower for integers, in a microbenchmark | No |
+
+**What stops the rest.** No stage is over a tenth of the host, so no single change reaches the goal. The daemon alone is two fifths of
+VWAP and half of the totals, with only one peer to serve. In the worker, each row of VWAP makes five lookups and six updates of a
+group. Each is a loop of its own over an array of its own, at 1 to 2 ns a row, and those arrays don't fit the first cache together.
+The prototype has one loop, and one line of the cache for each group.
