@@ -56,7 +56,8 @@ void DistinctValues::Part::Reserve(size_t count) {
   }
 }
 
-DistinctCounter::DistinctCounter(duck::ClientContext& context, duck::Allocator& allocator, DistinctValues& shared, size_t offset)
+DistinctCounter::DistinctCounter(duck::ClientContext& context, duck::Allocator& allocator,
+                                 DistinctValues& shared, size_t offset)
     : allocator_(allocator),
       shared_(shared),
       offset_(offset),

@@ -41,7 +41,8 @@ class DistinctValues {
 // For one call and one thread. The call's state is an int64_t, at `offset` among a group's states.
 class DistinctCounter {
  public:
-  DistinctCounter(duck::ClientContext& context, duck::Allocator& allocator, DistinctValues& shared, size_t offset);
+  DistinctCounter(duck::ClientContext& context, duck::Allocator& allocator, DistinctValues& shared,
+                  size_t offset);
 
   // Takes `rows` of `values`, none of which is null. `groups` has a place for each of all the rows.
   void Add(duck::Vector& values, std::span<const uint32_t> groups,

@@ -22,7 +22,8 @@ namespace lacuna::query {
 class LocalGroups {
  public:
   // A new record's states are a copy of `blank`, which must outlive this.
-  LocalGroups(duck::ClientContext& context, duck::Allocator& allocator, std::span<const duck::data_t> blank);
+  LocalGroups(duck::ClientContext& context, duck::Allocator& allocator,
+              std::span<const duck::data_t> blank);
 
   // For each row, the place of its group in records(). It lasts until the next call.
   std::span<const uint32_t> Find(std::span<duck::Vector> keys, size_t count);

@@ -153,7 +153,8 @@ RowWriter WriterWith(const QuantileOutput& output, auto convert) {
     const size_t first = duck::ListVector::GetListSize(column);
     duck::ListVector::Reserve(column, first + fractions.size());
     for (size_t i = 0; i < fractions.size(); ++i)
-      ranked.Write(fractions[i], is_discrete, convert, duck::ListVector::GetEntry(column), first + i);
+      ranked.Write(fractions[i], is_discrete, convert, duck::ListVector::GetEntry(column),
+                   first + i);
     duck::ListVector::SetListSize(column, first + fractions.size());
     duck::FlatVector::GetData<duck::list_entry_t>(column)[row] = {first, fractions.size()};
   };
@@ -200,7 +201,8 @@ const duck::Expression& CollectedBy(const BoundAggregateExpression& call) {
   const auto whole_digits = [&](const duck::Expression& one) {
     return duck::DecimalType::GetWidth(one.return_type) - places(one);
   };
-  const bool is_exact = places(narrow) <= places(argument) && whole_digits(narrow) <= whole_digits(argument);
+  const bool is_exact =
+      places(narrow) <= places(argument) && whole_digits(narrow) <= whole_digits(argument);
   return is_exact ? narrow : argument;
 }
 
@@ -278,7 +280,8 @@ void FinishQuantiles(duck::Allocator& allocator, std::span<Record* const> groups
       ranked.Find(allocator, first, outputs);
       for (const RowWriter& write : writers) write(ranked, row);
     } else {
-      for (const QuantileOutput& output : outputs) duck::FlatVector::SetNull(*output.column, row, true);
+      for (const QuantileOutput& output : outputs)
+        duck::FlatVector::SetNull(*output.column, row, true);
     }
   }
 }

@@ -17,7 +17,8 @@
 namespace lacuna::query {
 
 bool IsPlainQuantile(const duck::BoundAggregateExpression& call);
-// Its argument, or the narrower decimal that the engine has cast to make room for a result's places.
+// Its argument, or the narrower decimal that the engine has cast to make room for a result's
+// places.
 const duck::Expression& CollectedBy(const duck::BoundAggregateExpression& call);
 
 // The values of one argument, for one thread. Its state is a pointer, which is null at first, at
