@@ -5,7 +5,7 @@
 Earlier benchmarks gave only the p99 of a herd's waits. That does not say whether to give machines less to do, to shorten a tail, or
 to change how hosts coordinate. `python -m bench.herd.phases` now measures the phases.
 
-**These runs are on one machine, so they are not the full size** of 4,000 hosts. The last section says what they leave open.
+The first runs are on one machine. [The last section](#at-full-size) has the full size of 4,000 hosts.
 
 ## The method
 
@@ -68,4 +68,64 @@ hide any delay in coordination, so that run will say most once a host's processo
 
 The question is about the full size, so the smallest cluster that answers it has 4,000 hosts and 20 origins. At most 2,048 cores can be
 had, which gives a host under half a core. We plan 232 machines of eight cores for the hosts, hold them only for two cold herds, and trace those
-with `bench.fleet load --trace`. A rehearsal on five machines comes first, so that no large machine waits for a mistake in a script.
+with `bench.fleet load --trace`. A rehearsal on seven machines comes first, so that no large machine waits for a mistake in a script.
+
+## At full size
+
+The program is f55806a5. There were 4,000 empty hosts on 232 virtual machines of eight cores, so 17 or 18 hosts shared each machine and its link. Each had
+two threads, a mirror in memory, and following off. Twenty origins and one member of etcd had two cores each. All hosts asked within 0.6 s for totals
+of eight columns of noisy doubles: 2,000 chunks, 1.11 GB as written and 1.04 GB as stored. Links were tunnels that run on the machines' own cores, and
+the machines' speeds differ by up to a factor of two. [The manual](../docs/fleet.md#where-one-herds-time-goes) has the commands.
+
+**This is one run.** We had planned two, but spent the second's time on measuring the links. All 3,985 answers were right, and none was refused.
+**The other 15 hosts had not answered when we stopped the run, after about 185 s,** so the checker counts them as failures. All were on one machine,
+which four other machines' tunnels reported as silent. Its two remaining hosts answered last of all.
+
+| The limit | Seconds | How it was counted |
+|---|--:|---|
+| The links, for the median machine | About 112 | Afterwards each machine sent 150 MB a host over plain TCP to eight others. The median took 16.2 s, which we scaled to 1.04 GB. |
+| The links, for the quickest tenth | About 83 | The same, from 11.9 s. The very quickest would take 59 s, and 17 machines had not ended after 40 s. |
+| The processors | 48 | A machine's measured 388 busy seconds, over its eight cores. Without the tunnels' share it is 33. |
+
+The plain transfer was short, and had a fixed share for each of its eight streams, so it understates what the links can carry. The real limit lies between
+48 and 112 s. **The median host took 78 s, which is at most 1.6 times the limit.**
+
+| Seconds until hosts had ended a phase | Half | 90% | 99% | The last that answered |
+|---|--:|--:|--:|--:|
+| The first 1% of the bytes received | 3.5 | 5.1 | 8.1 | 15 |
+| Half received | 42 | 63 | 103 | 160 |
+| All received | 78 | 103 | 153 | 179 |
+| **Answered** | **78** | **105** | **155** | **183** |
+
+The tail, from 90% to the last, is 78 s, and the hosts that did not answer would have made it longer.
+
+| A query's mean wait, in seconds | The quickest 90% of hosts | The rest |
+|---|--:|--:|
+| In all | 76.9 | 128 |
+| For chunks from peers | 73.4 | 120 |
+| For chunks from origins | 0.4 | 2.6 |
+| For the head check and metadata | 1.7 | 2.0 |
+| For the disk: room and syncs | 0.03 | 0.05 |
+| For the SQL alone, which otherwise runs while chunks arrive | 1.4 | 2.7 |
+
+| Meanwhile, on a machine | The quickest 207 machines | The slowest 24 that ended |
+|---|--:|--:|
+| Its last answer, s | 83 | 135 |
+| Core seconds of its hosts | 266 | 334 |
+| Core seconds of the tunnel, the kernel and the driver | 122 | 89 |
+| Core seconds that the hypervisor gave to others | 106 | 462 |
+| GB received; sent | 17.4; 16.9 | 17.7; 6.4 |
+
+So until its last answer a quick machine spent about 40% of its cores on hosts and 18% on the tunnel and the rest, and lost 16% to the hypervisor. The origins sent
+18.5 copies in all, answered 200,840 requests, and were a third busy. A host's peak memory was 207 MB, and an origin's 247.
+
+**Hosts waited for bytes, and the links set that pace.** A machine received 225 MB/s, where plain TCP gave the median one 160. Coordination is not what
+shows: 4,000 hosts had their first bytes after 3.5 s at the median, and the origins had room to spare.
+
+**The last hosts were last because their machines were slow.** Across machines, the wait follows the share of time that the hypervisor took, with a
+correlation of 0.86. They had no more work than the others. The herd already moved work off them: they uploaded 6.4 GB, where the others uploaded 16.9.
+A host's own query can't move to another machine, so little of this tail is ours to remove.
+
+Two things are worth doing. Only 5% of the bytes passed between hosts of one machine, since nothing tells a host who is near. And a host used 15.4
+processor seconds here, against 9 in the rehearsal of 34 hosts on two such machines. We took no profile, so we don't know how much of that is more
+neighbours and how much is crowded hardware. With half a core for each host, this run can't say how the herd behaves on links of 10 Gbit/s.
