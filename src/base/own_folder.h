@@ -25,11 +25,11 @@ struct FolderLayout {
 Status CheckFolderIsOwnOrFree(FileSystem& file_system, const Path& folder,
                               const FolderLayout& layout);
 
-// Whether the name is one that nodes give to working files: a number, or 16 hex digits.
+// Whether the name is one that WorkingName() gives to working files.
 bool IsWorkingName(std::string_view name);
 
-// Removes the entries of `folder` that have working names, with all that is below them. If `folder`
-// is a link or a file, that alone is removed.
+// Removes the entries of `folder` that have working names, with all that is below them.
+// `folder` may be a link, or absent.
 Status RemoveWorkingFiles(const Path& folder);
 
 }  // namespace lacuna
