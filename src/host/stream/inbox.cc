@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "host/stream/unpack.h"
@@ -61,6 +62,10 @@ void Inbox::Store(const format::Token& token, Deadline deadline, const std::stop
   lock.unlock();
 
   const MutexLock storing(storing_[FastHash(table) % storing_.size()]);
+  lock.lock();
+  std::erase_if(frames, [&](const net::frames::FramePtr& frame)
+                            LACUNA_REQUIRES(mutex_) { return bad_frames_.contains(frame); });
+  lock.unlock();
   Unpacked unpacked = Unpack(mirror_, token, frames, columns, [&](const Digest& file) {
     const MutexLock looking(mutex_);
     return stored_files_.Contains({file, table});
@@ -77,7 +82,12 @@ void Inbox::Store(const format::Token& token, Deadline deadline, const std::stop
     if (untaken_[table].size() < kUntakenFilesMax) untaken_[table].push_back(std::move(file));
   }
   if (unpacked.bad_frames.empty()) return;
-  for (const format::Token& bad : unpacked.bad_frames) state_.receiver.OnBadFrame(bad);
+  std::erase_if(bad_frames_, [](const auto& frame) { return frame.expired(); });
+  for (const net::frames::FramePtr& frame : frames) {
+    if (std::ranges::count(unpacked.bad_frames, frame->token()) == 0) continue;
+    bad_frames_.insert(frame);
+    state_.receiver.OnBadFrame(frame->token());
+  }
   state_.wake();
 }
 

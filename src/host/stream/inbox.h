@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <stop_token>
@@ -89,6 +90,10 @@ class Inbox {
   State state_ LACUNA_GUARDED_BY(mutex_);
   // The tables whose last wait was in vain. Nothing waits for them until a frame comes.
   std::set<std::string> overdue_ LACUNA_GUARDED_BY(mutex_);
+  // Frames in which a piece failed its hash. None is read again, or a second query would count it
+  // twice, and blame whichever relay the origin has named since.
+  std::set<std::weak_ptr<const net::frames::Frame>, std::owner_less<>> bad_frames_
+      LACUNA_GUARDED_BY(mutex_);
   LruMap<std::pair<Digest, std::string>, bool> stored_files_ LACUNA_GUARDED_BY(mutex_){
       kFilesRememberedMax};
   std::map<std::string, std::vector<format::FileChunks>> untaken_ LACUNA_GUARDED_BY(mutex_);
