@@ -324,7 +324,7 @@ def test_a_relay_that_lies_changes_no_answer(make_cluster, open_feed, open_strea
     config = issue(cluster, "liar", "--role=host", "--read=t")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(*(config.parent / read_config(config)[key] for key in ("cert", "key")))
-    with socket.create_server(("127.0.0.1", 0)) as listener:
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
         listener.settimeout(60)
         origin = open_stream(cluster.origin.address, config)
         origin.listen({"t": ["x"]}, site="far", relay_port=listener.getsockname()[1])
@@ -332,14 +332,17 @@ def test_a_relay_that_lies_changes_no_answer(make_cluster, open_feed, open_strea
         updates = lacuna.connect(host.config).subscribe(SQL, interval=0)
         with host.controls.clock_at(0):  # So the host waits for the liar.
             lacuna.connect(host.config).follow(SQL)
-            with contextlib.closing(Stream.accept(listener, context)) as child:
-                token = feed.write(1000)
-                frame = next(e for e in origin if e.type == Type.FRAME and e.token() == token)
-                forged = bytearray(frame.body)
-                forged[middles_of_pieces(frame)[place]] ^= 1
-                child.send(Type.FRAME, bytes(forged))
-                update = next(updates)
-                assert (answer_of(update), update.token) == (feed.answer, token)
+            child = stack.enter_context(contextlib.closing(Stream.accept(listener, context)))
+            token = feed.write(1000)
+            frame = next(e for e in origin if e.type == Type.FRAME and e.token() == token)
+            forged = bytearray(frame.body)
+            forged[middles_of_pieces(frame)[place]] ^= 1
+            child.send(Type.FRAME, bytes(forged))
+            coming = stack.enter_context(ThreadPoolExecutor(1)).submit(next, updates)
+            wait_until(lambda: host.status()["bad_transfers"], "the host to find the lie")
+        # The clock runs again, since the fetch of the true piece sometimes waits for a timer.
+        update = coming.result()
+        assert (answer_of(update), update.token) == (feed.answer, token)
     assert host.status()["bad_transfers"] == 1
     write_until_frames_come(feed, [host], "origins")
     assert host.rows(SQL) == [feed.answer] and "No damage" in host.run("verify").stdout
