@@ -7,7 +7,7 @@ import resource
 import shutil
 import socket
 import ssl
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pyarrow as pa
@@ -338,10 +338,14 @@ def test_a_relay_that_lies_changes_no_answer(make_cluster, open_feed, open_strea
             forged = bytearray(frame.body)
             forged[middles_of_pieces(frame)[place]] ^= 1
             child.send(Type.FRAME, bytes(forged))
-            coming = stack.enter_context(ThreadPoolExecutor(1)).submit(next, updates)
+            stack.callback((pool := ThreadPoolExecutor(1)).shutdown, wait=False)
+            coming = pool.submit(next, updates)
             wait_until(lambda: host.status()["bad_transfers"], "the host to find the lie")
-        # The clock runs again, since the fetch of the true piece sometimes waits for a timer.
-        update = coming.result()
+            # The fetch of the true piece may need a tick of the mesh, but must need no timeout.
+            for _ in range(25):
+                if not wait([coming], timeout=1).done:
+                    host.controls.advance(0.01)
+            update = coming.result(timeout=30)
         assert (answer_of(update), update.token) == (feed.answer, token)
     assert host.status()["bad_transfers"] == 1
     write_until_frames_come(feed, [host], "origins")
