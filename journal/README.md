@@ -197,3 +197,4 @@ These files keep earlier measurements in full, with their commits, targets and m
 - [The checks of origins for release 0.5.0](runs/origin-checks-0.5.0.md)
 - [The checks of release 0.5.0, and what its fixes cost](runs/checks-0.5.0.md)
 - [What right answers cost](cost-of-right-answers.md)
+- [The speed work since 0.5.0, against it](runs/against-0.5.0.md)
