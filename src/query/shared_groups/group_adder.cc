@@ -40,7 +40,7 @@ GroupAdder::GroupAdder(duck::ClientContext& context, const GroupSpec& spec, Shar
   for (size_t i = 0; i < spec.distinct.size(); ++i)
     counters_.emplace_back(context, shared.allocator, shared.distinct[i], spec.distinct[i].offset);
   for (const GroupSpec::State& state : spec.quantiles)
-    collectors_.emplace_back(arena, state.offset);
+    collectors_.emplace_back(context, arena, state.offset);
 }
 
 // The key -0.0 belongs to the group of 0.0, but must keep its sign if it is alone.

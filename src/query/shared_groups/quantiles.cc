@@ -221,11 +221,9 @@ bool IsPlainQuantile(const BoundAggregateExpression& call) {
          ResultOf(call) == (widens ? duck::LogicalType(duck::LogicalType::DOUBLE) : type);
 }
 
-ValueCollector::ValueCollector(duck::ArenaAllocator& arena, size_t offset)
-    : arena_(arena),
-      offset_(offset),
-      groups_(arena.GetAllocator()),
-      values_(arena.GetAllocator()) {}
+ValueCollector::ValueCollector(duck::ClientContext& context, duck::ArenaAllocator& arena,
+                               size_t offset)
+    : arena_(arena), offset_(offset), groups_(context), values_(context) {}
 
 void ValueCollector::Add(duck::Vector& values, std::span<const uint32_t> groups,
                          std::span<const duck::sel_t> rows) {
@@ -248,12 +246,12 @@ void ValueCollector::Add(duck::Vector& values, std::span<const uint32_t> groups,
 
 void ValueCollector::Merge(std::span<const SharedTable::Place> shared) {
   if (groups_.empty()) return;
-  CountedVector<size_t> sizes(shared.size(), 0, arena_.GetAllocator());
+  CountedVector<size_t> sizes(shared.size(), 0, groups_.get_allocator());
   for (const uint32_t group : groups_) ++sizes[group];
   const size_t runs = shared.size() - std::ranges::count(sizes, 0);
   duck::data_ptr_t room =
       arena_.AllocateAligned((runs * sizeof(Run)) + (values_.size() * sizeof(int64_t)));
-  CountedVector<int64_t*> ends(shared.size(), nullptr, arena_.GetAllocator());
+  CountedVector<int64_t*> ends(shared.size(), nullptr, groups_.get_allocator());
   for (size_t group = 0; group < shared.size(); ++group) {
     if (sizes[group] == 0) continue;
     Run* const run = new (room) Run{nullptr, sizes[group]};

@@ -25,8 +25,8 @@ const duck::Expression& CollectedBy(const duck::BoundAggregateExpression& call);
 // `offset` among a group's states.
 class ValueCollector {
  public:
-  // The values stay in `arena`.
-  ValueCollector(duck::ArenaAllocator& arena, size_t offset);
+  // Merged values stay in `arena`. Vectors can't use it, since its allocator does not align.
+  ValueCollector(duck::ClientContext& context, duck::ArenaAllocator& arena, size_t offset);
 
   // Takes `rows` of `values`, none of which is null. `groups` has a place for each of all the rows.
   void Add(duck::Vector& values, std::span<const uint32_t> groups,
